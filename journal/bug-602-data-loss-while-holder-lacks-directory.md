@@ -14,3 +14,6 @@ Severity: wrong answer
 **Cost.** If the directory is gone, the loss is reported only once that host runs with an empty one, or is removed.
 
 **Tests.** `QuorumTest.FlowIsNotLostWhileItsHolderRunsWithoutItsDataDirectory`.
+
+The repeated `kRefused` cannot restart the search: `CopySearch::Start` does nothing while a search is current, and only new damage, a
+restart or a reload ends that. `QuorumTest.HolderWithoutItsDataDirectoryCausesOnlyOneSearch` checks it for 10 minutes.

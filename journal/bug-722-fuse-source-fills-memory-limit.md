@@ -13,4 +13,4 @@ Severity: crash
 
 **Cost.** Such a source is passed as it is.
 
-**Tests.** Only a script. Script: `store/fuse_source_fills_memory_limit`.
+**Tests.** `SpoolMemoryDeathTest.TmpfsIsLimitedByTheAvailableMemory` fails without the fix; it needs 1 GiB in `/dev/shm`. Script: `store/fuse_source_fills_memory_limit`.

@@ -13,4 +13,4 @@ Severity: other
 
 **Cost.** None.
 
-**Tests.** `UserShareTest.SecondCopiesOfASender`. Script: `store/share_of_copies_refuses_repeated_send`.
+**Tests.** `UserShareTest.SecondCopiesOfASender` and `CopyQuotaTest.RepeatedSendNeedsNoRoomForItsCopy` fail without the fix. Script: `store/share_of_copies_refuses_repeated_send`.

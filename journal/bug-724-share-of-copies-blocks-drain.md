@@ -14,4 +14,4 @@ drain does not end (O1).
 
 **Cost.** None.
 
-**Tests.** Only a script. Script: `store/share_of_copies_blocks_drain`.
+**Tests.** `CopyQuotaTest.HandoverMayExceedTheShare` fails without the fix. Script: `store/share_of_copies_blocks_drain`.

@@ -9,8 +9,8 @@ Severity: other
 
 **Cause.** Its check did not know the share of K18.
 
-**Fix.** It fails once the copies reach `user_quota_share` of the quota.
+**Fix.** It fails once another copy of the mean size would exceed `user_quota_share` of the quota.
 
 **Cost.** It also fails then if several users own the copies.
 
-**Tests.** Only a script. Script: `store/doctor_omits_share_of_copies`.
+**Tests.** `DoctorTest.ReportsAUserShareThatHasNoRoomForAnotherCopy` fails without the fix. Script: `store/doctor_omits_share_of_copies`.

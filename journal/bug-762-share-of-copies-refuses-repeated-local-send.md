@@ -1,6 +1,6 @@
 # K762: At a user's share of second copies, a planned restart still fails the `Send` of a local flow
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the latest fixes.
@@ -9,7 +9,10 @@ Severity: other
 coflow's last flow. The repeated `Send` of 1 KB to the host itself fails with `resource_exhausted`, although that flow has arrived and the
 coflow completes. It failed in 2 of 2 runs.
 
-**Cause.** From reading the code. A local flow's second copy is on another host, so `needs_copy` in `Sender::HandleSend` finds none in the
-sender's `CopyStore`, and applies the share.
+**Cause.** The sender applied its limits of second copies to a local flow, whose copy is on another host.
 
-**Tests.** `store/share_of_copies_refuses_repeated_local_send`.
+**Fix.** One predicate now decides both whether a `Send` writes a copy on its host and whether it needs room there.
+
+**Cost.** None.
+
+**Tests.** `CopyQuotaTest.LocalFlowNeedsNoRoomAtItsSender` fails without the fix. Script: `store/share_of_copies_refuses_repeated_local_send`.

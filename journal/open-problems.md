@@ -36,9 +36,6 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
-- The fix of K480 may trust an uncommitted acknowledgement of a receiver of 0.5.0.
-- A partial release followed by a disk loss may stall a `finish_late` coflow.
-- A holder's drain waits for a running coflow whose receiver has lost its disk.
 - On a superseded daemon, `list` is empty and `doctor` exits with 0.
 - At a limit on processes, a starting daemon can abort. A `SIGHUP` in its first 70 ms has ended one.
 - Two Dask graphs that are optimized separately, as by two calls of `to_delayed`, can combine two computations of a changed input.

@@ -3,10 +3,18 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <cmath>
+
 #include "base/error.h"
 #include "core/services.h"
 
 namespace coflow {
+
+// What one user may take of `limit`.
+inline uint64_t GetUserLimit(const NodeOptions& options, uint64_t limit) {
+  if (options.user_quota_share >= 1) return limit;
+  return static_cast<uint64_t>(std::ceil(options.user_quota_share * static_cast<double>(limit)));
+}
 
 class UserCounts {
  public:
@@ -39,6 +47,16 @@ class UserCounts {
         ErrorCode::kResourceExhausted,
         "host {} has {} {} of uid {}, which is its user_quota_share {} of the limit {}",
         options.host, found->second, entry_name_, uid, options.user_quota_share, limit);
+  }
+  // Fails if `count` more entries of `uid` would exceed `limit`, or the user's share of it.
+  [[nodiscard]] Result<> CheckRoom(const NodeOptions& options, uint32_t uid, uint64_t count,
+                                   uint64_t limit) const {
+    if (total_ + count <= limit && GetCount(uid) + count <= GetUserLimit(options, limit)) return {};
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "host {} has {} {}, {} of them for uid {}, and {} more would exceed the limit "
+                     "{} or user_quota_share {} of that",
+                     options.host, total_, entry_name_, GetCount(uid), uid, count, limit,
+                     options.user_quota_share);
   }
 
  private:

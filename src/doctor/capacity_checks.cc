@@ -26,10 +26,13 @@ Finding CheckStorageQuota(const nlohmann::json& info, double free_bytes) {
   if (stored_bytes >= quota_bytes) {
     return {"quota", Severity::kFailure, usage + ", so new coflows are refused", kPruneRemedy};
   }
-  if (copy_bytes >= quota_bytes) {
+  // A Send is refused if its copy would exceed a limit. This assumes one of the mean size.
+  const double copy_count = info.at("node").value("held_copies", 0.0);
+  const double next_copy_bytes = copy_bytes + (copy_count > 1 ? copy_bytes / copy_count : 1);
+  if (next_copy_bytes > quota_bytes) {
     return {"quota", Severity::kFailure, usage + ", so new Sends are refused", kCopyRemedy};
   }
-  if (copy_bytes >= info.value("user_quota_share", 1.0) * quota_bytes) {
+  if (next_copy_bytes > info.value("user_quota_share", 1.0) * quota_bytes) {
     return {
         "quota", Severity::kFailure,
         usage + ", so a user that owns all those copies is at its user_quota_share and cannot Send",

@@ -185,12 +185,16 @@ struct StatusAckFrame {
   std::optional<uint32_t> flow_count;
   // For a lead that sent no time_left: what the receiver knows beyond `outcome`.
   Outcome known_outcome;
+  // `outcome` moves this host's flows, and it has committed that. Release 0.5.0 and a node without
+  // a store acknowledge a move without a commit.
+  bool is_move_committed = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, flow_count);
-    if (Codec::kIsDecoder || known_outcome != Outcome{})
+    if (Codec::kIsDecoder || known_outcome != Outcome{} || is_move_committed)
       SerializeTrailingFields(codec, known_outcome);
+    if (Codec::kIsDecoder || is_move_committed) SerializeTrailingFields(codec, is_move_committed);
   }
 };
 

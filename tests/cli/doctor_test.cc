@@ -72,5 +72,20 @@ TEST(DoctorTest, ReportsAQuotaThatSecondCopiesFill) {
               Contains(MatchFinding("quota", Severity::kFailure, "Sends are refused")));
 }
 
+TEST(DoctorTest, ReportsAUserShareThatHasNoRoomForAnotherCopy) {
+  nlohmann::json info = R"({
+    "data_directory": ".", "storage_quota_bytes": 1000, "user_quota_share": 0.75,
+    "max_coflow_count": 100,
+    "node": {"stored_bytes": 0, "held_copies": 7, "held_copy_bytes": 630, "inbound_coflows": 0,
+             "running_lead_coflows": 0, "receiving_coflows": 0}})"_json;
+  EXPECT_THAT(CheckCapacity(info), Contains(MatchFinding("quota", Severity::kWarning, "copies")));
+  for (const int copy_bytes : {700, 750}) {
+    info["node"]["held_copy_bytes"] = copy_bytes;
+    EXPECT_THAT(CheckCapacity(info),
+                Contains(MatchFinding("quota", Severity::kFailure, "user_quota_share")))
+        << copy_bytes;
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -94,6 +94,42 @@ TEST_F(OutcomeTest, PartialReleaseOfARunningCoflowSurvivesRestarts) {
   }
 }
 
+TEST_F(OutcomeTest, FlowThatIsLostBesideAReleasedOneCanBeSentAgain) {
+  StartCoflow({.timeout = 2s, .finish_late = true, .flows = {{0, 4, 4}, {1, 4, 1}}}, 0);
+  // Local flow 0 gets no second copy, and the lead is silent.
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return !HasFrame<CopyOfferFrame>(datagram) &&
+           (datagram.source != 0 || datagram.destination != 4);
+  });
+  for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, kFlowSize);
+  ReleaseFlows({1});
+  HealNetwork();
+  for (int count = 0; count < 2; ++count) {
+    Restart(4, /*wipe_disk=*/true);
+    cluster->RunFor(3s);
+  }
+  ExpectSendResults(std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, 4, kFlowSize), ElementsAre(0));
+}
+
+TEST_F(OutcomeTest, PartialReleaseSurvivesDiskLossesWhileTheManifestIsRewritten) {
+  CoflowOptions options{.timeout = 2s, .finish_late = true};
+  std::vector<FlowId> released_ids;
+  std::vector<FlowId> unreleased_ids;
+  for (FlowId id = 0; id < 120; ++id) {
+    options.flows.push_back({id, 4, 1});
+    (id % 3 == 1 ? released_ids : unreleased_ids).push_back(id);
+  }
+  StartCoflow(options, 119);
+  ReleaseWhileLeadIsSilent(released_ids);
+  for (Duration delay = 1ms; delay < 2s; delay = delay * 3 / 2) {
+    Restart(4, /*wipe_disk=*/true);
+    cluster->RunFor(delay);
+  }
+  ExpectSendResults(std::nullopt);
+  EXPECT_EQ(ReadVerified(coflow, 4, kFlowSize), unreleased_ids);
+}
+
 TEST_F(OutcomeTest, ReleaseOfAFlowThatCanStillArriveFailsUntilTheEnd) {
   StartCoflow({.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}, {1, 4, 1}}}, 1);
   DropDatagrams(0, 4);

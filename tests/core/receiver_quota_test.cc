@@ -88,6 +88,7 @@ TEST_F(ReceiverQuotaTest, ListsThatGrowByMoves) {
 TEST_F(ReceiverQuotaTest, BytesOfOneCoflow) {
   StartCluster({.storage_quota_bytes = 400'000});
   Coflow large = CreateFor(kHeavyUid, 0, 4);
+  large.flows[0].sender = 1;  // One sender would exceed its own share of second copies.
   EXPECT_EQ(RunCoflow(large, 100'000), ErrorCode::kMissed);
   ExpectRoomForAnotherUser(1, 100'000);
   Release(large);

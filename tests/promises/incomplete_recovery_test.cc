@@ -89,5 +89,44 @@ TEST_F(QuorumTest, FlowIsNotLostWhileItsHolderRunsWithoutItsDataDirectory) {
   }
 }
 
+TEST_F(QuorumTest, HolderWithoutItsDataDirectoryCausesOnlyOneSearch) {
+  StartCluster(6);
+  StoreCoflow();
+  cluster->RunFor(2s);
+  GetHost(sender).SetStoreKind(StoreKind::kNone);
+  Restart(sender);
+  Restart(0, /*wipe_disk=*/true);
+  cluster->RunFor(10s);
+  int refusal_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    EXPECT_FALSE(HasFrame<CopySearchFrame>(datagram));
+    refusal_count += HasFrame<CopyResultFrame>(datagram);
+    return true;
+  });
+  cluster->RunFor(10min);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_GT(refusal_count, 10);
+}
+
+TEST_F(QuorumTest, DrainDoesNotWaitForACopyThatTheReceiverOfARunningCoflowHasForgotten) {
+  StartCluster(6);
+  Coflow coflow = Create(1, {.timeout = 1h, .flows = {{0, 0, 5}, {1, 0, 4}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 1000);
+  cluster->RunFor(2s);
+  GetHost(5).StopClient();
+  Restart(5);
+  Restart(0, /*wipe_disk=*/true);
+  cluster->RunFor(5s);
+  ASSERT_EQ(GetHost(5).GetMetrics().required_copies, 1U);
+  GetHost(5).SetDraining(true);
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetHost(5).GetMetrics().required_copies, 0U);
+  Send(coflow, {0, 0, 3}, 1000);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[1], 1000)), std::nullopt);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, 0, 1000), testing::ElementsAre(0, 1));
+}
+
 }  // namespace
 }  // namespace coflow

@@ -48,5 +48,20 @@ TEST_F(MovedReceiverDrainTest, HostThatCannotCommitTheMoveIsAwaitedUntilItsRemov
   EXPECT_EQ(CountUnrecordedOutcomes(), 0U);
 }
 
+// Release 0.5.0 sends the same acknowledgement before its commit.
+TEST_F(MovedReceiverDrainTest, AcknowledgementWithoutACommitDoesNotRecordTheMove) {
+  GetHost(5).Kill();
+  MoveFlow();
+  GetHost(5).SetStoreKind(StoreKind::kNone);
+  ASSERT_TRUE(GetHost(5).Start());
+  cluster->RunFor(5s);
+  CompleteCoflow();
+  EXPECT_EQ(CountUnrecordedOutcomes(), 1U);
+  GetHost(5).SetStoreKind(StoreKind::kDisk);
+  Restart(5);
+  cluster->RunFor(10s);
+  EXPECT_EQ(CountUnrecordedOutcomes(), 0U);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -87,15 +87,16 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (is_full) return respond(CopyResult::kRefused);
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
-  if (!is_own &&
-      (copies_.IsFull() || (is_draining && offer.has_alternative) ||
-       (!can_use_headroom && !offer.is_handover && !copies_.CheckShare(offer.spec.owner_uid)))) {
+  if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative) ||
+                  (!can_use_headroom && !offer.is_handover &&
+                   !copies_.CheckRoom(id, offer.spec.owner_uid, attempt.size)))) {
     return respond(CopyResult::kRefused);
   }
   // A full witness could not vote, and no receiver could then restart and release these copies.
   if (!is_own && can_use_headroom && !store.HasRepairSpace(inbound_bytes_ + attempt.size))
     return respond(CopyResult::kRefused);
   inbound_bytes_ += attempt.size;
+  if (!is_own) copies_.ReserveCopy(id, offer.spec.owner_uid, attempt.size);
   const CoflowKey transfer_key = offer.GetTransferKey();
   std::shared_ptr<InboundGroup>& group = groups_[transfer_key];
   if (!group)
@@ -195,6 +196,7 @@ void CopyReceiver::FinishCopy(Sink& sink, std::optional<CopyResult> result) {
   const auto found = inbound_copies_.find({sink.key | 1, sink.GetFlowId()});
   const std::weak_ptr<InboundGroup> group = found->second.group;
   inbound_bytes_ -= sink.GetSize();
+  copies_.CancelReservation(MakeCopyId(sink.key, sink.offer.receiver, sink.offer.attempt));
   inbound_copies_.erase(found);
   if (group.use_count() == 1) groups_.erase(group.lock()->GetKey());
   if (leaves_blob) log_.GetStore().Drop(store_group);

@@ -40,6 +40,7 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
   set.change_time = services_.now;
   set.idle_timer.SetIfEarlier(RoundUpToSecond(services_.now + kIdleCopyAge));
   const CopyId id = MakeCopyId(key, record.receiver, record.attempt);
+  CancelReservation(id);
   ++addition_counts_[id.receiver];
   const auto [entry, is_new] = set.copies.try_emplace({id.flow_id, id.checksum});
   if (is_new) {
@@ -350,11 +351,28 @@ bool CopyStore::IsFull() const {
          services_.metrics.held_copies >= kIdleCoflowMultiple * services_.options.max_flow_count;
 }
 
-Result<> CopyStore::CheckShare(uint32_t uid) const {
+Result<> CopyStore::CheckRoom(const CopyId& id, uint32_t uid, uint64_t size) {
+  if (FindCopy(id) != nullptr || reservations_.contains(id)) return {};
   const NodeOptions& options = services_.options;
-  return user_byte_counts_.CheckShare(options, uid, options.storage_quota_bytes).and_then([&] {
-    return user_copy_counts_.CheckShare(options, uid, kIdleCoflowMultiple * options.max_flow_count);
+  return user_byte_counts_.CheckRoom(options, uid, size, options.storage_quota_bytes).and_then([&] {
+    return user_copy_counts_.CheckRoom(options, uid, 1,
+                                       kIdleCoflowMultiple * options.max_flow_count);
   });
+}
+
+void CopyStore::ReserveCopy(const CopyId& id, uint32_t uid, uint64_t size) {
+  if (FindCopy(id) != nullptr || !reservations_.try_emplace(id, uid, size).second) return;
+  user_copy_counts_.Add(uid);
+  user_byte_counts_.Add(uid, size);
+}
+
+void CopyStore::CancelReservation(const CopyId& id) {
+  const auto found = reservations_.find(id);
+  if (found == reservations_.end()) return;
+  const auto [uid, size] = found->second;
+  user_copy_counts_.Remove(uid);
+  user_byte_counts_.Remove(uid, size);
+  reservations_.erase(found);
 }
 
 void CopyStore::Describe(CoflowListing& listing) const {

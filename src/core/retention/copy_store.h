@@ -68,6 +68,9 @@ class CopyStore {
   // The restored copies for which Store::IsBlobMissing.
   [[nodiscard]] std::vector<CopyId> ListMissingBlobs();
 
+  // CheckRoom then counts the copy, until it is added or the reservation is cancelled.
+  void ReserveCopy(const CopyId& id, uint32_t uid, uint64_t size);
+  void CancelReservation(const CopyId& id);
   // A group for one new copy, so that two writers of the same attempt never share a blob.
   Group CreateGroup();
   // Appends the record of a verified copy: `payload`, or the synced blob of `group` if that is
@@ -114,8 +117,9 @@ class CopyStore {
   // See HeldCopiesFrame::needs_mirror.
   [[nodiscard]] bool IsMirrorRequested(HostId receiver) const;
   [[nodiscard]] bool IsFull() const;
-  // Fails if the copies of `uid` have reached its share of what IsFull allows.
-  [[nodiscard]] Result<> CheckShare(uint32_t uid) const;
+  // Fails if a new copy of `size` bytes, with the held and reserved ones, would exceed a limit of
+  // IsFull or the share of `uid`. A copy that is held or reserved needs no room.
+  [[nodiscard]] Result<> CheckRoom(const CopyId& id, uint32_t uid, uint64_t size);
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return sets_.contains(key); }
   [[nodiscard]] size_t GetCoflowCount() const { return sets_.size(); }
   void Describe(CoflowListing& listing) const;
@@ -178,6 +182,8 @@ class CopyStore {
   absl::btree_set<CopyId> blobs_;
   absl::btree_set<CopyId> suspects_;
   std::map<HostId, uint64_t> copy_counts_;
+  absl::btree_map<CopyId, std::pair<uint32_t, uint64_t>> reservations_;  // The uid and the size.
+  // These include the reservations.
   UserCounts user_copy_counts_{"second copies"};
   UserCounts user_byte_counts_{"bytes of second copies"};
   absl::flat_hash_map<HostId, uint64_t> addition_counts_;

@@ -153,15 +153,8 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   holding->was_sealed = false;
   holding->expiry_timer.Stop();
   manifest.StartMonitoring();
-  // After a restart, any attempt may replace an absent one. But a removal invalidates the recorded
-  // digest, on which the record of a released flow depends.
-  if (is_first_list && manifest.CountFlows(FlowState::kReleased) == 0) {
-    manifest.ForgetParts();
-    for (size_t index = manifest.GetFlows().size(); manifest.CountAbsentFlows() > 0;) {
-      const ManifestFlow& flow = manifest.GetFlows()[--index];
-      if (flow.state != FlowState::kStored) manifest.RemoveFlow(flow.attempt.flow_id);
-    }
-  }
+  // After a restart, any attempt may replace an absent one.
+  if (is_first_list) manifest.RemoveAbsentFlows();
   SetCharge(*holding, manifest.GetTotalSize());
   NoteChange(key);
   return holding;

@@ -3,11 +3,10 @@
 // no entry in the live tables: it costs storage under its owner's quota.
 #pragma once
 
-#include <cmath>
-
 #include "core/retention/flow_storage.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/timing.h"
+#include "core/user_counts.h"
 
 namespace coflow {
 
@@ -25,12 +24,6 @@ constexpr bool IsValidTransition(HoldingState from, HoldingState to) {
   using enum HoldingState;
   if (to == kRetained) return from == kSealed || from == kRestored;
   return to > from || (from == kSealed && to == kOpen);
-}
-
-// What one user may take of `limit`.
-inline uint64_t GetUserLimit(const NodeOptions& options, uint64_t limit) {
-  if (options.user_quota_share >= 1) return limit;
-  return static_cast<uint64_t>(std::ceil(options.user_quota_share * static_cast<double>(limit)));
 }
 
 // The error of a Read, which names the remedy.

@@ -101,25 +101,31 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     manifest_->Reserve(std::min(fact->digest.flow_count, kMaxFlowCount));
     if (!manifest_->ReadParts(fact->digest.flow_count, *holding->manifest)) return false;
   }
-  // Parts that do not match the digest stem from an attempt to seal that was never committed.
+  // Parts that do not match the digest stem from an attempt to seal that was never committed, or
+  // from a holding that was opened again.
   const bool has_manifest = fact && manifest_->GetDigest() == fact->digest;
   // An unsealed holding of a running coflow has a fact only for a move or a partial release.
   const bool was_open =
       fact && !fact->is_sealed && !fact->is_released && fact->outcome == Outcome{};
   if (fact) holding->assigned_flow_count = fact->assigned_flow_count;
-  if (!fact || !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec)) ||
-      (was_open && manifest_->CountFlows(FlowState::kReleased) == 0)) {
-    if (holding->assigned_flow_count == 0) facts.EraseFacts(key, FactKind::kReceiver);
+  if (!fact || was_open ||
+      !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec))) {
+    if (fact && !has_manifest) {
+      manifest_ = inventory_.CreateManifest(*holding);
+      manifest_->ReadReleasedFlows(*holding->manifest);
+    }
+    if (manifest_->CountFlows(FlowState::kReleased) > 0) {
+      holding->manifest = std::move(manifest_);
+      holding->digest = fact->digest;
+    } else if (holding->assigned_flow_count == 0) {
+      facts.EraseFacts(key, FactKind::kReceiver);
+    }
     SuspendHolding(*holding);
     return true;
   }
   holding->manifest = has_manifest ? std::move(manifest_) : inventory_.CreateManifest(*holding);
   holding->digest = fact->digest;
   if (!has_manifest) holding->missing_flows.reset();
-  if (was_open) {
-    SuspendHolding(*holding);
-    return true;
-  }
   holding->outcome = fact->outcome;
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;

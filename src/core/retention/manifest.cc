@@ -136,9 +136,33 @@ void Manifest::WritePart(size_t part_index) {
   facts_.WriteFact({key_, FactKind::kReceiver, static_cast<uint32_t>(part_index + 1)}, entries);
 }
 
-void Manifest::ForgetParts() {
+void Manifest::RemoveAbsentFlows() {
   part_ends_.clear();
   changed_parts_.clear();
+  if (CountFlows(FlowState::kReleased) > 0) {
+    std::stable_partition(flows_.begin(), flows_.end(), [](const ManifestFlow& flow) {
+      return flow.state == FlowState::kReleased;
+    });
+    for (size_t index = 0; index < positions_.size(); ++index)
+      positions_[flows_[index].attempt.flow_id] = index;
+  }
+  for (size_t index = flows_.size(); CountAbsentFlows() > 0;) {
+    const ManifestFlow& flow = flows_[--index];
+    if (flow.state != FlowState::kStored) RemoveFlow(flow.attempt.flow_id);
+  }
+}
+
+void Manifest::ReadReleasedFlows(const Manifest& stored) {
+  FactId id{key_, FactKind::kReceiver, 1};
+  for (; const auto entries = facts_.ReadFact<std::vector<ManifestEntry>>(id); ++id.index) {
+    for (const ManifestEntry& entry : *entries) {
+      if (entry.is_released && FindFlow(entry.attempt.flow_id) == nullptr)
+        AddFlow({entry.attempt, {}, entry.holder, FlowState::kReleased});
+    }
+  }
+  for (const ManifestFlow& flow : stored.flows_) {
+    if (FindFlow(flow.attempt.flow_id) == nullptr) AddFlow(flow);
+  }
 }
 
 bool Manifest::ReadParts(size_t flow_count, const Manifest& stored) {

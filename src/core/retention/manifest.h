@@ -82,8 +82,12 @@ class Manifest {
   // Writes a slice of the parts that are changed or full, and with `includes_last_part` also the
   // incomplete one. Returns true if none is left.
   bool WriteParts(bool includes_last_part);
-  // Makes WriteParts start from the first flow.
-  void ForgetParts();
+  // WriteParts then starts from the first flow. The released flows come first, in their order, so
+  // each of them is in some written part at every step of that.
+  void RemoveAbsentFlows();
+  // Fills an empty manifest with the released flows of all written parts, whatever their digest,
+  // and then with the other flows of `stored`.
+  void ReadReleasedFlows(const Manifest& stored);
   // Adds the flows of a slice of the written parts, located by `stored`, until there are
   // `flow_count`. Returns true if no more can be added.
   bool ReadParts(size_t flow_count, const Manifest& stored);

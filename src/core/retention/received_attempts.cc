@@ -206,6 +206,11 @@ void ReceivedCoflow::RevokeCopies(HostId peer) {
   for (Flow& flow : flows_) flow.is_copied &= flow.sender != peer;
 }
 
+void ReceivedCoflow::RevokeCopy(HostId peer, FlowId flow_id) {
+  waiting_offers_.RevokeCopy(peer, flow_id);
+  if (Flow* flow = FindFlow(flow_id)) flow->is_copied &= flow->sender != peer;
+}
+
 void ReceivedCoflow::HandleData(HostId peer, const DataFrame& frame) {
   Flow* flow = FindFlow(frame.flow_id);
   if (flow == nullptr || !flow->sink) {

@@ -79,6 +79,7 @@ class ReceivedCoflow final : public InboundGroup {
   void ConfirmCopy(HostId peer, const Attempt& attempt);
   // `peer` has lost a copy, so its confirmations no longer count.
   void RevokeCopies(HostId peer);
+  void RevokeCopy(HostId peer, FlowId flow_id);
   void HandleProposal(Proposal proposal);
   // Call after any change of the view or the holding.
   void HandleChange();

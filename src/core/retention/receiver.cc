@@ -114,6 +114,10 @@ void Receiver::RevokeCopies(HostId peer) {
   for (auto& [key, coflow] : coflows_) coflow.RevokeCopies(peer);
 }
 
+void Receiver::RevokeCopy(HostId peer, CoflowKey key, FlowId flow_id) {
+  if (ReceivedCoflow* coflow = FindCoflow(key)) coflow->RevokeCopy(peer, flow_id);
+}
+
 void Receiver::HandleChange(CoflowKey key) {
   const Holding* holding = layers_.inventory.FindHolding(key);
   if (holding != nullptr && holding->state != HoldingState::kRestored && !holding->HasOutcome()) {

@@ -21,6 +21,7 @@ class Receiver {
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
   void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
   void RevokeCopies(HostId peer);
+  void RevokeCopy(HostId peer, CoflowKey key, FlowId flow_id);
   // Call after any change of the coflow's view or holding.
   void HandleChange(CoflowKey key);
   // Call once the inventory is recovered.

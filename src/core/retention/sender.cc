@@ -42,12 +42,9 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
     return {};
   }
   const NodeOptions& options = services_.options;
-  const bool needs_copy =
-      flow == nullptr && !request.spec.recomputable &&
-      !copies_.FindIntegrity({key, request.receiver, request.flow_id, request.checksum});
   const uint64_t pinned_bytes =
       services_.metrics.copy_memory_bytes + log_.GetStore().GetUnsyncedBytes();
-  if (flow_counts_.GetTotal() >= options.max_flow_count || (needs_copy && copies_.IsFull()) ||
+  if (flow_counts_.GetTotal() >= options.max_flow_count ||
       (found == coflows_.end() && coflows_.size() >= options.max_coflow_count) ||
       pinned_bytes > kRefusalQuotaMultiple * options.memory_quota_bytes) {
     return MakeError(
@@ -72,7 +69,10 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
     flow->AddRequest(handle, request);
     return {};
   }
-  if (auto share = copies_.CheckShare(uid); !share && needs_copy) return share;
+  if (IsCopiedHere(request)) {
+    const CopyId id{key, request.receiver, request.flow_id, request.checksum};
+    if (auto room = copies_.CheckRoom(id, uid, request.payload->GetSize()); !room) return room;
+  }
   if (CanShed(request.spec)) ports_.GetShedder().RecordFlows(request.spec.owner_uid, 1);
   ++services_.metrics.flows_sent;
   const bool is_new = coflows_.try_emplace(key, *this, request.spec, key).second;

@@ -62,6 +62,10 @@ class Sender {
   template <typename Action>
   void UpdateCoflow(CoflowKey key, Action action);
   void HandleTimeout(CoflowKey key);
+  // The second copy of a flow within this host is on another one, to which the receiver sends it.
+  [[nodiscard]] bool IsCopiedHere(const SendRequest& request) const {
+    return !request.spec.recomputable && request.receiver != services_.options.host;
+  }
   SentFlow* FindFlow(const CopyId& id);
   void HandleCopyEnd(const CopyId& id);
   void RememberOutcome(CoflowKey key, const Outcome& outcome);

@@ -114,9 +114,7 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   progress_time_ = services_.now;
   if (flow.is_in_memory) sender_.AddSourceBytes(spec.owner_uid, flow.GetSize());
   flow.is_copy_shared = sender_.copies_.RenewCopy(flow.GetCopyId()) != CopyState::kAbsent;
-  // The second copy of a flow within this host is on another one, to which the receiver sends it.
-  flow.is_copy_pending =
-      !spec.recomputable && request.receiver != services_.options.host && !flow.is_copy_shared;
+  if (sender_.IsCopiedHere(request) && !flow.is_copy_shared) ReserveCopy(flow);
   if (MonitorsReceivers()) sender_.receiver_monitor_.AddHost(request.receiver);
   if (sender_.receiver_monitor_.IsSilent(request.receiver)) WatchLead();
   UpdateDemand();
@@ -153,7 +151,7 @@ void SentCoflow::SpillFlow(SentFlow& flow) {
     payload = sender_.copies_.FindPayload(flow.GetCopyId());
   } else if (!flow.has_copy_ended && !IsOver()) {
     // The copy of a recomputable flow lasts only as long as its Send.
-    flow.is_copy_pending |= spec.recomputable && !sender_.copies_.IsFull();
+    if (spec.recomputable) ReserveCopy(flow);
     ExtendCopy(flow, flow.GetSize());
   }
   if (!payload) return;
@@ -161,6 +159,12 @@ void SentCoflow::SpillFlow(SentFlow& flow) {
   flow.is_spilled = true;
   sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
   flow.SetPayload(std::move(payload));
+}
+
+void SentCoflow::ReserveCopy(SentFlow& flow) {
+  if (!sender_.copies_.CheckRoom(flow.GetCopyId(), spec.owner_uid, flow.GetSize())) return;
+  sender_.copies_.ReserveCopy(flow.GetCopyId(), spec.owner_uid, flow.GetSize());
+  flow.is_copy_pending = true;
 }
 
 bool SentCoflow::IsCopied(const SentFlow& flow) const {
@@ -519,6 +523,7 @@ void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_c
   AnswerRequests(flow, reply);
   if (flow.is_in_memory) sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
   sender_.copy_writer_.CancelCopy(flow.GetCopyId());
+  sender_.copies_.CancelReservation(flow.GetCopyId());
   if (!keeps_copy || spec.recomputable) sender_.copies_.EraseCopy(flow.GetCopyId());
   if (MonitorsReceivers()) sender_.receiver_monitor_.RemoveHost(flow.GetReceiver());
   sender_.flow_counts_.Remove(spec.owner_uid);

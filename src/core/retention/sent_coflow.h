@@ -114,6 +114,8 @@ class SentCoflow final : public OutboundGroup {
   void OfferAgainSoon(SentFlow& flow);
   void RepeatOffer(SentFlow& flow);
   void Acknowledge(SentFlow& flow, bool is_standby = false);
+  // Makes this Send produce a copy, if the copy store has room for it.
+  void ReserveCopy(SentFlow& flow);
   void ConfirmCopy(SentFlow& flow);
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
   // If memory is short, replaces a source in memory with the same bytes on this host's disk, or

@@ -212,11 +212,11 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   const bool is_moved = frame.outcome.IsMoved(services_.options.host);
   if (is_moved) inventory_.MarkMoved(frame.key);
   if (!frame.needs_ack) return;
-  const auto acknowledge =
-      [this, peer,
-       ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count, FindLaterOutcome(frame)}] {
-        transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
-      };
+  const auto acknowledge = [this, peer,
+                            ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count,
+                                                 FindLaterOutcome(frame), is_moved}] {
+    transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
+  };
   // MoveReceiver succeeds with the new receiver's acknowledgement, so it commits the move first.
   if (holding != nullptr && peer == holding->spec.lead && !holding->spec.recomputable &&
       frame.flow_count > 0U && !frame.outcome.IsFinal(holding->spec)) {
@@ -351,11 +351,22 @@ bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
              : inventory_.IsKnown(key) && facts_.IsOnlyHistory() && !receiver_.HasCoflow(key);
 }
 
+bool StoredCoflows::IsCopyUnused(CoflowKey key, const Attempt& attempt) const {
+  if (AreCopiesObsolete(key)) return true;
+  if (!inventory_.IsKnown(key) || !facts_.IsOnlyHistory()) return false;
+  const Holding* holding = inventory_.FindHolding(key);
+  if (holding == nullptr) return true;
+  const ManifestFlow* flow = holding->manifest->FindFlow(attempt.flow_id);
+  return !holding->HasOutcome() &&
+         (flow == nullptr || flow->attempt != attempt || flow->state == FlowState::kReleased);
+}
+
 void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
   if (frame.is_ack) return handover_.HandleAck(peer, frame);
-  if (!AreCopiesObsolete(frame.key)) return repairer_.HandOverCopy(peer, frame);
+  if (!IsCopyUnused(frame.key, frame.attempt)) return repairer_.HandOverCopy(peer, frame);
   const auto acknowledge = [this, peer, frame] {
-    if (!AreCopiesObsolete(frame.key)) return;
+    if (!IsCopyUnused(frame.key, frame.attempt)) return;
+    receiver_.RevokeCopy(peer, frame.key, frame.attempt.flow_id);
     transmitter_.Post(peer,
                       CopyHandoverFrame{frame.key, frame.attempt, frame.time, /*is_ack=*/true});
   };

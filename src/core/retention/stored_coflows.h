@@ -104,6 +104,8 @@ class StoredCoflows {
   [[nodiscard]] bool NeedsMirror(std::span<const CoflowKey> keys) const;
   // Whether this host, as a receiver, needs no copy of any flow of the coflow.
   [[nodiscard]] bool AreCopiesObsolete(CoflowKey key) const;
+  // The same, or the coflow still runs and its manifest has no unreleased entry of `attempt`.
+  [[nodiscard]] bool IsCopyUnused(CoflowKey key, const Attempt& attempt) const;
 
   Result<> Authorize(const CoflowSpec& spec, uint32_t uid) const;
   ViewRef GetView(const CoflowSpec& spec);

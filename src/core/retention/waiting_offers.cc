@@ -61,6 +61,11 @@ void WaitingOffers::RevokeCopies(HostId sender) {
   for (auto& [key, offer] : offers_) offer.is_copied &= offer.sender != sender;
 }
 
+void WaitingOffers::RevokeCopy(HostId sender, FlowId flow_id) {
+  const auto found = offers_.find({flow_id, sender});
+  if (found != offers_.end()) found->second.is_copied = false;
+}
+
 std::optional<WaitingOffer> WaitingOffers::TakeOffer(Key key) {
   const auto next = offers_.lower_bound(key);
   if (next == offers_.end()) return std::nullopt;

@@ -38,6 +38,7 @@ class WaitingOffers {
   void AppendData(HostId sender, const DataFrame& frame);
   void ConfirmCopy(HostId sender, const Attempt& attempt);
   void RevokeCopies(HostId sender);
+  void RevokeCopy(HostId sender, FlowId flow_id);
   // Removes the first Offer from `key` on.
   std::optional<WaitingOffer> TakeOffer(Key key = {});
 

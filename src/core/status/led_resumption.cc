@@ -23,7 +23,7 @@ void LedCoflow::PollReceivers() {
 }
 
 void LedCoflow::HandleAck(HostId peer, const StatusAckFrame& frame) {
-  if (frame.outcome.IsMoved(peer)) HandleRecordedMove(peer);
+  if (frame.is_move_committed) HandleRecordedMove(peer);
   MergeReportedOutcome(frame.known_outcome);
   if (polled_receivers_.erase(peer) > 0 && polled_receivers_.empty()) CommitResumption();
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A4, O10: at a user's share of second copies, a planned restart fails the Send of a local flow.
 
-With storage_quota_bytes at 64 MiB, host 0 sends 1 KB to itself, and then three flows of 17 MiB to other hosts.
+With storage_quota_bytes at 64 MiB, host 0 sends 1 KB to itself, and then three flows of 16 MiB to other hosts.
 They arrive, and wait for a last flow from host 1. Host 0's daemon restarts, and the coflow completes.
 With --control, it does not restart.
 """
@@ -26,8 +26,8 @@ def check_restart(context):
     handles = {SENDER: sender.send(spec, SENDER, generate_payload(SENDER, 1000), SENDER)}
     time.sleep(1)
     for host in RECEIVERS:
-        handles[host] = sender.send(spec, host, generate_payload(host, 17 * MIB), host)
-    if not wait_until(lambda: cluster.get_metrics(SENDER)["held_copy_bytes"] >= 51 * MIB, 20):
+        handles[host] = sender.send(spec, host, generate_payload(host, 16 * MIB), host)
+    if not wait_until(lambda: cluster.get_metrics(SENDER)["held_copy_bytes"] >= 48 * MIB, 20):
         raise SetupError("host 0 has not written 3 copies within 20 s")
     time.sleep(3)
     if not context.arguments.control:

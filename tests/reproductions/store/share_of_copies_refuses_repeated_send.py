@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A4, O10: at a user's share of second copies, a planned restart fails Sends that need no new copy.
 
-With storage_quota_bytes at 64 MiB, host 0 sends three flows of 17 MiB. They arrive, and wait for a fourth
+With storage_quota_bytes at 64 MiB, host 0 sends three flows of 16 MiB. They arrive, and wait for a fourth
 flow from host 1. Host 0's daemon restarts, and the coflow completes. With --control, it does not restart.
 """
 
@@ -21,7 +21,7 @@ def check_restart(context):
     spec = lead.create_spec(1, flows, timeout=60)
     lead.open(spec, flows)
     handles = [
-        sender.send(spec, host, generate_payload(host, 17 * MIB), host) for host in RECEIVERS
+        sender.send(spec, host, generate_payload(host, 16 * MIB), host) for host in RECEIVERS
     ]
     if not wait_until(lambda: cluster.get_metrics(SENDER)["held_copies"] == 3, 20):
         raise SetupError("host 0 has not written 3 copies within 20 s")

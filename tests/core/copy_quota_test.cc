@@ -1,0 +1,106 @@
+// storage_quota_bytes and user_quota_share, as they apply to second copies.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+// A user's share of a host's copies is 60,000 bytes.
+class CopyQuotaTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kFlowBytes = 10'000;
+
+  void SetUp() override {
+    Start({.host_count = 4, .node = {.storage_quota_bytes = 80'000}});
+    SetUser(1);
+    cluster->RunFor(1s);
+  }
+  void SetUser(uint32_t uid) {
+    for (HostId host = 0; host < 4; ++host) GetHost(host).SetUid(uid);
+  }
+  // From `sender` to the other hosts in turn.
+  static std::vector<ExpectedFlow> MakeFanOut(HostId sender, size_t flow_count) {
+    std::vector<ExpectedFlow> flows;
+    for (FlowId id = 0; id < flow_count; ++id)
+      flows.push_back({id, static_cast<HostId>((sender + 1 + id % 3) % 4), sender});
+    return flows;
+  }
+  std::optional<ErrorCode> StoreFlow(HostId sender, HostId receiver, uint64_t size) {
+    return GetError(
+        Launch(receiver, {.timeout = 2s, .flows = {{0, receiver, sender}}}, size).sends[0]);
+  }
+  static size_t CountRefusals(const Coflow& coflow) {
+    return std::ranges::count_if(coflow.sends, [](const Log& send) {
+      const auto* error = send->GetLast<Error>();
+      return error != nullptr && error->code == ErrorCode::kResourceExhausted;
+    });
+  }
+  // Host 0 sends all of `flows` but the last, restarts, and sends them again.
+  void ExpectRepeatedSendsToSucceed(const std::vector<ExpectedFlow>& flows) {
+    Coflow coflow = Create(1, {.timeout = 60s, .flows = flows});
+    Open(coflow);
+    for (const ExpectedFlow& flow : std::span(flows).first(flows.size() - 1))
+      Send(coflow, flow, kFlowBytes);
+    cluster->RunFor(2s);
+    ASSERT_EQ(GetHost(0).GetMetrics().held_copy_bytes, 60'000U);
+    Restart(0);
+    coflow.sends.clear();
+    for (const ExpectedFlow& flow : flows) Send(coflow, flow, kFlowBytes);
+    for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), std::nullopt);
+  }
+};
+
+TEST_F(CopyQuotaTest, RepeatedSendNeedsNoRoomForItsCopy) {
+  std::vector<ExpectedFlow> flows = MakeFanOut(0, 6);
+  flows.push_back({6, 2, 1});
+  ExpectRepeatedSendsToSucceed(flows);
+}
+
+TEST_F(CopyQuotaTest, LocalFlowNeedsNoRoomAtItsSender) {
+  std::vector<ExpectedFlow> flows = MakeFanOut(0, 6);
+  flows.insert(flows.end(), {{6, 0, 0}, {7, 2, 1}});
+  ExpectRepeatedSendsToSucceed(flows);
+}
+
+TEST_F(CopyQuotaTest, ConcurrentSendsStayWithinTheShareAndTheQuota) {
+  // The second round shows that the failed Sends have returned their room.
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Coflow> coflows;
+    for (const uint32_t uid : {1, 2}) {
+      SetUser(uid);
+      coflows.push_back(Launch(0, {.timeout = 5s, .flows = MakeFanOut(0, 9)}, kFlowBytes));
+    }
+    cluster->RunFor(1s);
+    EXPECT_EQ(CountRefusals(coflows[0]), 3U);
+    EXPECT_EQ(CountRefusals(coflows[1]), 7U);
+    EXPECT_EQ(GetHost(0).GetMetrics().held_copy_bytes, 80'000U);
+    cluster->RunFor(30s);
+  }
+}
+
+TEST_F(CopyQuotaTest, FlowThatWouldExceedTheShareIsRefused) {
+  EXPECT_EQ(StoreFlow(0, 1, 50'000), std::nullopt);
+  EXPECT_EQ(StoreFlow(0, 2, 50'000), ErrorCode::kResourceExhausted);
+  EXPECT_EQ(StoreFlow(0, 2, 10'000), std::nullopt);
+  SetUser(2);
+  EXPECT_EQ(StoreFlow(0, 3, 20'000), std::nullopt);
+}
+
+TEST_F(CopyQuotaTest, ConcurrentCopiesOfLocalFlowsStayWithinTheShare) {
+  const Coflow coflow =
+      Launch(0, {.timeout = 5s, .flows = {{0, 1, 1}, {1, 2, 2}, {2, 3, 3}}}, 30'000);
+  ExpectOnTime(coflow);
+  EXPECT_EQ(GetHost(0).GetMetrics().held_copy_bytes, 60'000U);
+}
+
+TEST_F(CopyQuotaTest, HandoverMayExceedTheShare) {
+  ASSERT_EQ(StoreFlow(0, 3, 1000), std::nullopt);
+  ASSERT_EQ(StoreFlow(1, 2, 60'000), std::nullopt);
+  ASSERT_EQ(StoreFlow(2, 1, 60'000), std::nullopt);
+  GetHost(0).SetDraining(true);
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHost(0).GetMetrics().held_copies, 0U);
+  EXPECT_EQ(cluster->SumMetrics().held_copies, 3U);
+}
+
+}  // namespace
+}  // namespace coflow
