@@ -57,20 +57,30 @@ struct LeadFact {
       0;  // A bit for each of `moves` that its old receiver has committed.
   // The witnesses that were lost or had no watermark. Set only while the coflow can resume.
   std::vector<HostId> unfilled_witnesses;
+  // After a success, for each of `moves`: how many flows its target received in all.
+  std::vector<uint32_t> target_flow_counts;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, Fixed64{flow_list_digest}, is_acknowledged, deadline, moves);
-    if (Codec::kIsDecoder || is_demotion_announced || recorded_move_mask != 0 ||
-        !unfilled_witnesses.empty()) {
+    const bool has_counts = Codec::kIsDecoder || !target_flow_counts.empty();
+    const bool has_witnesses = has_counts || !unfilled_witnesses.empty();
+    if (has_witnesses || is_demotion_announced || recorded_move_mask != 0) {
       SerializeTrailingFields(codec, is_demotion_announced);
       SerializeTrailingFields(codec, recorded_move_mask);
     }
-    if (Codec::kIsDecoder || !unfilled_witnesses.empty())
-      SerializeTrailingFields(codec, unfilled_witnesses);
+    if (has_witnesses) SerializeTrailingFields(codec, unfilled_witnesses);
+    if (has_counts) SerializeTrailingFields(codec, target_flow_counts);
     codec.Require(ValidateSpec(spec).has_value());
   }
 };
+
+// Returns the entry of LeadFact::target_flow_counts for `host`, or 0 if it has none.
+inline uint32_t GetTargetFlowCount(std::span<const ReceiverMove> moves,
+                                   std::span<const uint32_t> counts, HostId host) {
+  const size_t index = std::ranges::find(moves, host, &ReceiverMove::to) - moves.begin();
+  return index < counts.size() ? counts[index] : 0;
+}
 
 // Summarizes a set of attempts, in any order.
 struct ManifestDigest {

@@ -89,5 +89,43 @@ TEST_F(RestoredLeadTest, OldReceiverDoesNotAcceptAMovedFlow) {
   }
 }
 
+// The lead learns of the success from host 5, but not where the flows of host 4 went.
+TEST_F(RestoredLeadTest, NewReceiverIsNotToldThatItReceivesNothing) {
+  OpenAndBackUp();
+  for (const HostId host : {7, 8}) backups[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+  ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 7})), std::nullopt);
+  Send(coflow, coflow.flows[1], kFlowBytes);
+  ASSERT_EQ(GetError(Send(coflow, {0, 7, 6}, kFlowBytes)), std::nullopt);
+  cluster->RunFor(1s);
+  RestoreBackups();
+  ASSERT_EQ(GetStatus(), Status::kComplete);
+  EXPECT_EQ(GetError(GetHost(7).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+}
+
+// Host 5 and its witnesses return to disks on which it has sealed its list from before the move.
+TEST_F(RestoredLeadTest, NewReceiverDoesNotDeliverItsEarlierListAsComplete) {
+  for (const bool restarts_lead : {false, true}) {
+    SCOPED_TRACE(restarts_lead);
+    OpenAndBackUp();
+    Send(coflow, coflow.flows[1], kFlowBytes);
+    cluster->RunFor(1s);
+    backups.clear();
+    for (const HostId host : {5, 6, 7, 8})
+      backups[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+    ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5})), std::nullopt);
+    ASSERT_EQ(GetError(Send(coflow, {0, 5, 6}, kFlowBytes)), std::nullopt);
+    ASSERT_EQ(ReadVerified(coflow, 5, kFlowBytes).size(), 2);
+    cluster->RunFor(1s);
+    if (restarts_lead) Restart(0);
+    RestoreBackups();
+    cluster->RunFor(3s);
+    EXPECT_EQ(GetError(GetHost(5).Submit(ReadRequest{coflow.spec})), ErrorCode::kDataLoss);
+    cluster->RunFor(120s);
+    Restart(5);
+    EXPECT_EQ(GetError(GetHost(5).Submit(ReadRequest{coflow.spec})), ErrorCode::kDataLoss);
+    EXPECT_EQ(GetError(GetHost(5).Submit(ReadRequest{coflow.spec, {1}})), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

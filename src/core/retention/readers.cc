@@ -237,7 +237,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
       holding->digest.flow_count < holding->assigned_flow_count) {
     return MakeError(ErrorCode::kDataLoss,
                      "coflow {} has succeeded without the flows that were moved to host {}, "
-                     "because lead {} and its witnesses have lost their record of the move",
+                     "because that host or lead {}, and its witnesses, have lost the move",
                      spec.id, host, spec.lead)
         .value();
   }

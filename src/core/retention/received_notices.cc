@@ -204,6 +204,10 @@ void ReceivedCoflow::CloseSlice() {
         !flows_.empty()) {
       layers_.transmitter.Post(spec.lead, ReportFrame{GetKey(), {.late_stage = late_stage_}});
     }
+    // Beyond the fault model, this host can have lost the flows that were moved to it, and its
+    // record of the move.
+    if (outcome.IsSuccess())
+      inventory.RecordAssignment(*holding, view_->GetFlowCount().value_or(0));
     // Flows were moved to this host, which cannot name them.
     if (outcome.IsFailure(spec) &&
         std::max(view_->GetFlowCount().value_or(0), holding->assigned_flow_count) > listed_count_) {

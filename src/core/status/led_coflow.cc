@@ -40,6 +40,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   moves_ = fact.moves;
   recorded_move_mask_ = fact.recorded_move_mask;
   unfilled_witnesses_ = fact.unfilled_witnesses;
+  target_flow_counts_ = fact.target_flow_counts;
   announced_.Merge(DescribeMoves(moves_));
   if (!announced_.IsFinal(spec_) && IsResumable()) {
     state_ = LeadState::kPolling;
@@ -462,7 +463,12 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
   }
   const bool is_demotion = !outcome.HasEnded() && outcome.IsDemoted();
   const bool needs_commit = decided_.IsSuccess() || (IsResumable() && !is_demotion);
-  if (decided_.IsSuccess()) WriteReceiverFacts();
+  if (decided_.IsSuccess()) {
+    WriteReceiverFacts();
+    target_flow_counts_.clear();
+    for (const ReceiverMove move : moves_)
+      target_flow_counts_.push_back(list_.GetFlows(move.to).size());
+  }
   if (needs_commit || decided_.HasEnded()) WriteFact();
   if (!needs_commit) return AnnounceOutcome(decided_);
   AwaitCommit([decided = decided_](LedCoflow& coflow) { coflow.AnnounceOutcome(decided); });
@@ -480,7 +486,8 @@ void LedCoflow::WriteFact() {
   facts.ClaimFacts(key_, FactKind::kLead);
   facts.WriteFact({key_, FactKind::kLead, 0},
                   LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_,
-                           is_demotion_announced_, recorded_move_mask_, unfilled_witnesses_});
+                           is_demotion_announced_, recorded_move_mask_, unfilled_witnesses_,
+                           target_flow_counts_});
 }
 
 void LedCoflow::WriteReceiverFacts() {
@@ -578,6 +585,17 @@ bool LedCoflow::IsFlowCountPending(HostId host) const {
          state_ != LeadState::kFinished && std::ranges::count(moves_, host, &ReceiverMove::to) > 0;
 }
 
+std::optional<uint32_t> LedCoflow::GetFinalFlowCount(HostId host) const {
+  if (!list_.receivers.contains(host)) {
+    // An adopted success can name a move that this lead has lost, whose target can be any host.
+    const bool knows_receivers = (!list_.receivers.empty() || spec_.flow_count == 0) &&
+                                 announced_.moved_receivers.size() <= moves_.size();
+    return knows_receivers ? std::optional(0U) : std::nullopt;
+  }
+  const uint32_t count = GetTargetFlowCount(moves_, target_flow_counts_, host);
+  return count > 0 ? std::optional(count) : std::nullopt;
+}
+
 StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   const NodeServices& services = GetServices();
   StatusFrame frame{.key = key_, .outcome = announced_};
@@ -602,10 +620,9 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
     // A new receiver must know that its list has grown. A restarted lead has only an upper bound.
     if (std::ranges::count(moves_, host, &ReceiverMove::to) > 0)
       frame.flow_count = list_.receivers.empty() ? spec_.flow_count : list_.GetFlows(host).size();
-  } else if (announced_.IsSuccess()
-                 ? !list_.receivers.contains(host) &&
-                       (!list_.receivers.empty() || spec_.flow_count == 0)
-                 : is_moved && uncommitted_move_count_ == 0 && state_ == LeadState::kRunning) {
+  } else if (announced_.IsSuccess()) {
+    frame.flow_count = GetFinalFlowCount(host);
+  } else if (is_moved && uncommitted_move_count_ == 0 && state_ == LeadState::kRunning) {
     frame.flow_count = list_.GetFlows(host).size();
   }
   if (unreachable_receiver_ &&

@@ -110,6 +110,8 @@ class LedCoflow {
   [[nodiscard]] bool IsReady(HostId receiver) const;
   void CommitResumption();
   void AdoptReportedEnding();
+  // After a success: 0 for a host that receives nothing, and the count of the target of a move.
+  [[nodiscard]] std::optional<uint32_t> GetFinalFlowCount(HostId host) const;
   // Whether a host knows of a move that `moves_` lacks. The coflow cannot succeed without it.
   [[nodiscard]] bool HasLostMove() const;
   // `receiver` has committed that its flows were moved.
@@ -169,6 +171,7 @@ class LedCoflow {
 
   FlowList list_;  // After a success it names only the receivers.
   std::vector<ReceiverMove> moves_;
+  std::vector<uint32_t> target_flow_counts_;  // See LeadFact.
   size_t uncommitted_move_count_ = 0;
   uint32_t recorded_move_mask_ = 0;              // See LeadFact.
   std::vector<HostId> unfilled_witnesses_;       // As in the last LeadFact.
