@@ -170,11 +170,14 @@ struct StatusFrame {
   std::optional<Time> query_time;      // Of the last query that the lead has from the destination.
   std::optional<uint32_t> flow_count;  // The flows that the destination receives.
   std::optional<HostId> unreachable_receiver;
+  // Every clock with the deadline is gone, so `time_left` is only an upper bound.
+  bool is_deadline_lost = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
           unreachable_receiver);
+    if (Codec::kIsDecoder || is_deadline_lost) SerializeTrailingFields(codec, is_deadline_lost);
   }
 };
 

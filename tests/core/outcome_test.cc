@@ -195,12 +195,15 @@ TEST_F(OutcomeTest, ReleasedFlowOnAnOldDiskIsNotReportedAsLost) {
   const auto snapshot = GetHost(4).GetFileSystem().TakeSnapshot();
   ASSERT_TRUE(GetHost(4).Start());
   ReleaseFlows({});
-  cluster->RunFor(70s);
-  GetHost(4).Kill();
-  GetHost(4).GetFileSystem().Restore(snapshot);
-  ASSERT_TRUE(GetHost(4).Start());
-  cluster->RunFor(5s);
-  EXPECT_EQ(GetReadError(4), ErrorCode::kOutcomeUnknown);
+  // The record of the release lasts until retry_period after the deadline.
+  for (const Duration delay : {70s, 600s}) {
+    cluster->RunFor(delay);
+    GetHost(4).Kill();
+    GetHost(4).GetFileSystem().Restore(snapshot);
+    ASSERT_TRUE(GetHost(4).Start());
+    cluster->RunFor(5s);
+    EXPECT_EQ(GetReadError(4), delay == 70s ? ErrorCode::kNotFound : ErrorCode::kOutcomeUnknown);
+  }
 }
 
 TEST_F(OutcomeTest, ReadOfAMissWithoutTheListFailsWithEitherOption) {

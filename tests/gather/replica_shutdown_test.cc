@@ -53,6 +53,21 @@ TEST_F(ReplicaShutdownTest, LeadSkipsTheReplicaUntilItRestarts) {
             2);
 }
 
+TEST_F(ReplicaShutdownTest, LeadThatStartsAfterTheExitSkipsTheReplicaUntilItRestarts) {
+  StartShards(2, 2);
+  ShutDownHost(0);
+  ShutDownHost(4);
+  cluster->RunFor(10ms);
+  RestartHost(0);
+  // The lead learns the handler time from other hosts.
+  for (int index = 0; index < 4; ++index)
+    ExpectComplete(Launch({.timeout = 1s, .shards = MakeShards(1, 2)}));
+  ExpectAllComplete(LaunchGathers(4));
+  RestartHost(4);
+  ExpectAllComplete(LaunchGathers(4));
+  EXPECT_GE(std::ranges::count(calls, 4, &ReceivedCall::host), 2);
+}
+
 TEST_F(ReplicaShutdownTest, UnreadRequestsFailOverImmediately) {
   StartShards(1, 2);
   cluster->GetHost(1).Pause();

@@ -12,6 +12,18 @@ class DrainedReceiverTest : public QuorumTest {
   Coflow LaunchToReceiver() {
     return Launch(0, {.timeout = 5s, .flows = {{0, kReceiver, sender}}}, kFlowBytes);
   }
+  // Also kills the receiver.
+  Coflow CompleteWithoutTellingReceiver() {
+    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+      return !HasFrame<StatusFrame>(datagram,
+                                    [](const auto& frame) { return frame.outcome.IsSuccess(); });
+    });
+    const Coflow coflow = LaunchToReceiver();
+    EXPECT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kComplete));
+    GetHost(kReceiver).Kill();
+    cluster->GetFabric().SetFilter(nullptr);
+    return coflow;
+  }
   bool DrainLead() {
     GetHost(0).SetDraining(true);
     return cluster->RunUntil([&] { return GetHost(0).GetMetrics().unrecorded_outcomes == 0; }, 30s);
@@ -38,19 +50,31 @@ TEST_F(DrainedReceiverTest, RestartedLeadDrainsAfterTheReceiverHasLeft) {
 }
 
 TEST_F(DrainedReceiverTest, OmittedReceiverThatLacksTheSuccessIsAwaited) {
-  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
-    return !HasFrame<StatusFrame>(datagram,
-                                  [](const auto& frame) { return frame.outcome.IsSuccess(); });
-  });
-  const Coflow coflow = LaunchToReceiver();
-  ASSERT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kComplete));
-  GetHost(kReceiver).Kill();
-  cluster->GetFabric().SetFilter(nullptr);
+  const Coflow coflow = CompleteWithoutTellingReceiver();
   cluster->OmitMembers({kReceiver});
   EXPECT_FALSE(DrainLead());
   AddHosts({kReceiver});
   EXPECT_TRUE(DrainLead());
   EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowBytes), testing::ElementsAre(0));
+}
+
+TEST_F(DrainedReceiverTest, NewHostWithTheIdOfARemovedReceiverLearnsTheSuccess) {
+  for (const bool is_id_reused : {true, false}) {
+    StartCluster(6);
+    const Coflow coflow = CompleteWithoutTellingReceiver();
+    RemoveHosts({kReceiver});
+    EXPECT_TRUE(DrainLead());
+    cluster->RunFor(100s);
+    Restart(0);
+    cluster->RunFor(100s);
+    EXPECT_EQ(GetHost(0).GetMetrics().unreachable_peers, 0U);
+    if (is_id_reused) {
+      AddHosts({kReceiver});
+      EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowBytes), testing::ElementsAre(0));
+    }
+    cluster->RunFor(is_id_reused ? 30s : cluster->GetOptions().node.copy_retention);
+    EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
+  }
 }
 
 }  // namespace

@@ -50,6 +50,47 @@ TEST_F(EndedCoflowTest, LeadNamesTheLateFlowsForAsLongAsItReportsTheMiss) {
   }
 }
 
+TEST_F(EndedCoflowTest, MoveDoesNotReportAnUncommittedEnding) {
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 4, 5}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  DropFrames<WitnessWriteFrame>(INT_MAX, [](const auto& frame) { return frame.owner == 0; });
+  const Log send = Send(coflow, coflow.flows[0], 1000);
+  cluster->RunFor(1s);
+  const MoveRequest move{coflow.spec, 4, 6};
+  EXPECT_EQ(GetError(GetHost(0).Submit(move)), ErrorCode::kUnavailable);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_EQ(GetError(send), std::nullopt);
+  EXPECT_EQ(GetError(GetHost(0).Submit(move)), ErrorCode::kConflict);
+}
+
+TEST_F(EndedCoflowTest, RestartedReceiverWithoutAQuorumFailsBeforeTheDeadline) {
+  Start({.host_count = 3});
+  const Coflow coflow = Launch(0, {.timeout = 300s, .flows = {{0, 1, 0}}}, 1000);
+  ExpectOnTime(coflow);
+  cluster->RunFor(5s);
+  GetHost(2).Kill();
+  Restart(1);
+  cluster->RunFor(1s);
+  const Time start_time = cluster->GetTime();
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec})), ErrorCode::kUnavailable);
+  EXPECT_LT(cluster->GetTime(), start_time + 11s);
+  ASSERT_TRUE(GetHost(2).Start());
+  EXPECT_THAT(ReadVerified(coflow, 1, 1000), testing::ElementsAre(0));
+}
+
+TEST_F(EndedCoflowTest, RestartedReceiverAnswersARepeatedSendUntilTheDeadline) {
+  Coflow coflow = Launch(0, {.timeout = 300s, .flows = {{0, 2, 1}}}, 1000);
+  ExpectOnTime(coflow);
+  cluster->RunFor(5s);
+  Restart(2);
+  ASSERT_EQ(GetError(GetHost(2).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(280s);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], 1000)), std::nullopt);
+  cluster->RunFor(90s);
+  EXPECT_EQ(GetHost(2).GetMetrics().own_facts, 0U);
+}
+
 TEST_F(EndedCoflowTest, CoflowThatFinishesLateNamesASilentReceiverOnce) {
   Coflow coflow = Create(0, {.timeout = 3s, .finish_late = true, .flows = {{0, 5, 1}}});
   Open(coflow);

@@ -5,6 +5,23 @@ namespace {
 
 using RemovedLeadSendTest = ScenarioTest;
 
+TEST_F(RemovedLeadSendTest, SendEndsOnceItsReceiverIsRemovedAndItsLeadHasNoRecord) {
+  for (const bool restarts_first : {true, false}) {
+    Start({.host_count = 7});
+    GetHost(2).Kill();
+    const Coflow coflow =
+        Launch(0, {.timeout = 500ms, .finish_late = true, .flows = {{0, 2, 1}}}, 1000);
+    for (const bool is_first_step : {true, false}) {
+      cluster->RunFor(10s);
+      EXPECT_EQ(GetHost(1).GetMetrics().sending_coflows, 1U);
+      is_first_step == restarts_first ? Restart(0) : cluster->SetMembers({2}, false);
+    }
+    cluster->RunFor(10s);
+    EXPECT_EQ(GetHost(1).GetMetrics().sending_coflows, 0U);
+    EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kOutcomeUnknown);
+  }
+}
+
 TEST_F(RemovedLeadSendTest, SendEndsOnceItsLeadAndReceiverAreDeclaredRemoved) {
   for (const bool finish_late : {false, true}) {
     Start({.host_count = 6});

@@ -127,6 +127,22 @@ TEST_F(QuorumTest, OneHostsDeclarationErasesNoFacts) {
 }
 
 // Release 0.5.0 ignores each WitnessOpenFrame for an owner outside its cluster file.
+TEST_F(QuorumTest, DeputyThatNeedsAWitnessThatIgnoresItIsNotLagging) {
+  StartCluster(4);
+  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+  cluster->RunFor(3s);
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.destination != 3 ||
+           !HasFrame<WitnessOpenFrame>(datagram,
+                                       [](const auto& frame) { return frame.owner == 0; });
+  });
+  RemoveHosts({0});
+  Restart(1);
+  for (const HostId host : {2, 3}) Restart(host, /*wipe_disk=*/true);
+  cluster->RunFor(30s);
+  EXPECT_EQ(CountLaggingWitnesses(), 0U);
+}
+
 TEST_F(QuorumTest, RunningWitnessThatIgnoresARemovedOwnerIsNotLagging) {
   StartCluster(4);
   ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);

@@ -79,7 +79,8 @@ bool ReplicaSelector::IsSilent(HostId host) {
   record.is_silent = peers_.HasShutDown(host) ||
                      (record.is_silent && peers_.GetLastDatagramTime(host) < record.sample_time);
   if (record.is_silent) peers_.ProbePeer(host, kGatherTuning.replicas.silent_host_probe_interval);
-  return record.is_silent;
+  // A host that exited before this one started has sent it no ShutdownFrame.
+  return record.is_silent || (peers_.GetBootId(host) == 0 && host != services_.options.host);
 }
 
 Duration ReplicaSelector::GetPenalty(HostId host) {

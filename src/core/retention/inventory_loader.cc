@@ -138,6 +138,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
       std::ranges::find(fact->end_time, services.options.clock_id, &ClockTime::clock_id);
   const bool has_rebooted = end_time == fact->end_time.end();
   holding->end_time = has_rebooted ? services.now : end_time->time;
+  // An upper bound, so that the record of a release outlasts the deadline.
+  holding->deadline = std::max(holding->deadline, holding->end_time + fact->spec.timeout);
   if (has_manifest) inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
   HoldingState state = HoldingState::kExpiring;
   if (fact->is_released) {

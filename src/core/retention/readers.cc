@@ -106,12 +106,12 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   const CoflowView& view = *operation.view;
   Holding* holding = inventory_.FindHolding(view.key);
   const bool has_ended = holding != nullptr && holding->HasOutcome();
-  // A restarted lead cannot learn the outcome before its own catch-up, so that limits the wait.
-  const bool is_recovering_lead = view.spec.lead == services_.options.host &&
-                                  !IsCurrentLead(services_, view.spec) &&
-                                  !inventory_.IsKnown(view.key);
+  // A restarted lead or receiver has the outcome only after its catch-up, so that limits the wait.
+  const bool is_recovering = !inventory_.IsKnown(view.key) &&
+                             (holding != nullptr || (view.spec.lead == services_.options.host &&
+                                                     !IsCurrentLead(services_, view.spec)));
   if (!has_ended && view.GetState() < ViewState::kLeadSilent &&
-      !view.IsMoved(services_.options.host) && !is_recovering_lead) {
+      !view.IsMoved(services_.options.host) && !is_recovering) {
     operation.expiry = kNever;
     return std::nullopt;
   }

@@ -235,6 +235,9 @@ void SentCoflow::MergeOutcome(Outcome outcome, Time deadline) {
   constexpr Duration kMinDeadlineChange = 100us;
   outcome.is_unknown = false;
   if (outcome.moved_receivers.size() > outcome_.moved_receivers.size()) StartSweep();
+  if (outcome.is_lead_lost && !outcome_.is_lead_lost &&
+      !services_.options.membership->removed_hosts.empty())
+    StartSweep();
   const bool has_changed = outcome_.Merge(outcome);
   const bool is_earlier =
       deadline < deadline_ - kMinDeadlineChange && !IsCurrentLead(services_, spec);
@@ -283,7 +286,8 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
   }
   // No host is left that could accept the flow, or move it to another receiver.
   if (const Membership& membership = *services_.options.membership;
-      membership.IsRemoved(spec.lead) && membership.IsRemoved(flow.GetReceiver())) {
+      (membership.IsRemoved(spec.lead) || outcome_.is_lead_lost) &&
+      membership.IsRemoved(flow.GetReceiver())) {
     return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
   }
   if (services_.now >= GetResultDeadline()) {
@@ -470,7 +474,7 @@ void SentCoflow::HandleIncarnation(HostId peer) {
 }
 
 void SentCoflow::HandleMembership() {
-  if (services_.options.membership->IsRemoved(spec.lead)) StartSweep();
+  if (services_.options.membership->IsRemoved(spec.lead) || outcome_.is_lead_lost) StartSweep();
 }
 
 void SentCoflow::WatchLead() {

@@ -20,6 +20,7 @@ class Deputy final : private WitnessGroup::Delegate {
 
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
   [[nodiscard]] const WitnessGroup& GetWitnessGroup() const { return group_; }
+  [[nodiscard]] bool IsCaughtUp() const override { return is_caught_up_; }
 
  private:
   void HandleSession(WitnessLink& /*link*/) override {}
@@ -27,7 +28,6 @@ class Deputy final : private WitnessGroup::Delegate {
   void HandleProgress() override;
   void HandleResignation() override { on_resigned_(); }
   void HandleElection() override { is_caught_up_ = false; }
-  [[nodiscard]] bool IsCaughtUp() const override { return is_caught_up_; }
   [[nodiscard]] bool IsOwnerWithoutFlows() const override {
     return HasLeftWithoutFlows(*options_.membership, owner_, table_);
   }

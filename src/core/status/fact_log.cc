@@ -429,8 +429,12 @@ std::optional<Time> FactLog::ImportTime(const std::vector<ClockTime>& times) con
   for (const ClockTime& time : times) {
     if (time.clock_id == services_.options.clock_id) return time.time;
     for (const WitnessLink& link : group_.GetLinks()) {
-      if (!link.HasSession() || link.response.clock.clock_id != time.clock_id) continue;
-      earliest = std::min({earliest.value_or(kNever), time.time - link.clock_offset,
+      if (link.state == WitnessState::kOpening || link.response.clock.clock_id != time.clock_id)
+        continue;
+      // Without a session, only heartbeats yield readings, and commits do not.
+      const Duration age = link.HasSession() ? 0s : services_.now - link.GetResponseTime();
+      earliest = std::min({earliest.value_or(kNever),
+                           time.time - link.clock_offset - Scale(age, kClockRateTolerance),
                            link.request_time + (time.time - link.response.clock.time)});
     }
   }

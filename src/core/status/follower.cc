@@ -173,7 +173,8 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
       earliest_end_time_ = query_time - Scale(*frame.time_since_end, 1 + kClockRateTolerance);
     }
   }
-  if (is_response && frame.time_left && !IsCurrentLead(follower_.services_, spec)) {
+  if (is_response && frame.time_left && !frame.is_deadline_lost &&
+      !IsCurrentLead(follower_.services_, spec)) {
     // The lead measured time_left after the query left, so this is never late.
     // A lead that has rebooted has itself taken the deadline from a witness's clock.
     const bool is_resumed = follower_.peers_.GetBootId(spec.lead) != spec.lead_boot_id;

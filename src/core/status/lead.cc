@@ -240,7 +240,8 @@ Result<bool> Lead::AdvanceMove(const CoflowSpec& spec, ReceiverMove move, Time e
                       "the flows of coflow {} are being moved to to_host {}, but it or a witness "
                       "does not respond; repeat the call, or move them on from there",
                       spec.id, move.to)
-          : MakeError(ErrorCode::kUnavailable, "coflow {} is not open on host {}", spec.id,
+          : MakeError(ErrorCode::kUnavailable,
+                      "coflow {} is not open on host {}, or its ending is not committed", spec.id,
                       spec.lead);
   return tl::unexpected(facts_.ExplainError(error.value()));
 }
@@ -352,12 +353,20 @@ uint64_t Lead::ComputeRestoredListDigest(const CoflowSpec& spec) const {
 
 void Lead::StartRecovery(std::function<void()> on_recovered) {
   on_recovered_ = std::move(on_recovered);
+  recovery_start_time_ = services_.now;
   RecoverSlice();
 }
 
 void Lead::ResetRecovery() {
   recovery_timer_.Stop();
   recovery_cursor_ = 0;
+}
+
+bool Lead::AwaitsClock(const LeadFact& fact) {
+  const Duration timeout =
+      std::min<Duration>(fact.spec.timeout, services_.options.host_loss_timeout);
+  return !fact.outcome.HasEnded() && services_.now < recovery_start_time_ + timeout &&
+         !facts_.ImportTime(fact.deadline) && !facts_.GetWitnessGroup().RequestClocks();
 }
 
 void Lead::RecoverSlice() {
@@ -371,6 +380,8 @@ void Lead::RecoverSlice() {
       // The coflow may have ended, so its outcome is unknown for good.
       EraseFlowList(facts_, *key);
       facts_.EraseFacts(*key, FactKind::kLead);
+    } else if (fact && AwaitsClock(*fact)) {
+      has_skipped_coflow_ = true;
     } else if (fact) {
       RestoreCoflow(*fact, *key);
       count += fact->spec.flow_count / 16;
@@ -380,6 +391,11 @@ void Lead::RecoverSlice() {
     }
   }
   if (recovery_cursor_) return recovery_timer_.Set(services_.now + kSliceInterval);
+  if (std::exchange(has_skipped_coflow_, false)) {
+    recovery_cursor_ = 0;
+    return recovery_timer_.Set(services_.now +
+                               std::max(kLazyDelay, (services_.now - recovery_start_time_) / 16));
+  }
   for (const auto& [key, flows] : std::exchange(restored_lists_, {})) {
     log_.GetStore().Drop(MakeGroup(key, GroupKind::kFlowList));
   }
@@ -436,8 +452,9 @@ void Lead::CommitIfDraining() {
 
 size_t Lead::CountUnwrittenAcknowledgements() const {
   if (!is_draining_) return 0;
-  return drain_commit_count_ + std::ranges::count_if(coflows_, [](const auto& entry) {
-           return entry.second.IsSuccess() && entry.second.HasUnwrittenAcknowledgement();
+  return drain_commit_count_ + std::ranges::count_if(coflows_, [&](const auto& entry) {
+           return entry.second.IsSuccess() && entry.second.HasUnwrittenAcknowledgement() &&
+                  !announcer_.IsAwaitingReceiver(entry.first);
          });
 }
 

@@ -90,6 +90,8 @@ class Lead {
   void StartDeferredOpens();
   void CommitIfDraining();
   void RecoverSlice();
+  // Whether a host that has not responded yet may have the only clock with the deadline.
+  bool AwaitsClock(const LeadFact& fact);
   void RestoreList(FlowListBuilder builder, ListSource source);
   void RestoreCoflow(const LeadFact& fact, CoflowKey key);
   // Adds to `outcome` a low priority that any host has reported or this disk has, and tells the
@@ -132,6 +134,8 @@ class Lead {
   // What earlier incarnations announced, by the Reports during the recovery.
   std::map<CoflowKey, Outcome> reported_outcomes_;
   std::function<void()> on_recovered_;
+  Time recovery_start_time_;
+  bool has_skipped_coflow_ = false;  // In this pass of the recovery; see AwaitsClock.
   Timer recovery_timer_;
 };
 

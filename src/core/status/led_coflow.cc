@@ -13,6 +13,8 @@ constexpr size_t kReceiversPerFact = 128;
 constexpr Duration kSuccessAckDelay = 2500ms;
 constexpr size_t kMaxFlowListFrameBytes = 700;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
+// An entry of LeadFact::deadline with this id marks the others as upper bounds.
+constexpr uint64_t kLostClockId = UINT64_MAX;
 
 }  // namespace
 
@@ -31,8 +33,11 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
     : LedCoflow(lead, fact.spec, key) {
   // If every clock that knew the deadline is gone, the coflow cannot be shown to be on time.
   const std::optional<Time> deadline = deadline_record_.RestoreDeadline(spec_, fact.deadline);
-  deadline_ = deadline.value_or(GetServices().now);
-  is_deadline_lost_ = !deadline;
+  // A final outcome is remembered until after the latest possible deadline.
+  const bool needs_upper_bound = !deadline && CanResume(spec_) && fact.outcome.IsFinal(spec_);
+  deadline_ = deadline.value_or(GetServices().now + (needs_upper_bound ? spec_.timeout : 0s));
+  is_deadline_lost_ =
+      !deadline || std::ranges::count(fact.deadline, kLostClockId, &ClockTime::clock_id) > 0;
   decided_ = announced_ = fact.outcome;
   is_acknowledged_ = fact.is_acknowledged;
   is_demotion_announced_ = fact.is_demotion_announced;
@@ -49,6 +54,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   state_ = LeadState::kCommitting;
   if (!announced_.IsFinal(spec_)) announced_.Merge({.is_lead_lost = true, .is_unknown = true});
   if (announced_.IsSuccess()) ReadReceiverFacts();
+  if (needs_upper_bound) WriteFact();
   Finish();
   if (is_acknowledged_) return;
   for (const auto& [receiver, flows] : list_.receivers) AnnounceTo(receiver);
@@ -165,7 +171,9 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
              !lead_.announcer_.IsAnnouncing(key_, move.to)));
   }
   if (state_ < LeadState::kRunning || (state_ == LeadState::kRunning && list_cursor_)) return false;
-  if (state_ > LeadState::kRunning) {
+  // A later incarnation can still decide otherwise.
+  if (state_ == LeadState::kCommitting) return false;
+  if (state_ == LeadState::kFinished) {
     return MakeError(ErrorCode::kConflict, "coflow {} is already {}", spec_.id,
                      GetName(decided_.ending));
   }
@@ -480,6 +488,7 @@ void LedCoflow::WriteFact() {
   std::vector<ClockTime> deadline = deadline_record_.ExportDeadline(deadline_);
   // Only a coflow that can resume needs the deadline after a reboot.
   if (decided_.IsFinal(spec_)) deadline.resize(1);
+  if (is_deadline_lost_) deadline.push_back({kLostClockId, Time()});
   unfilled_witnesses_ = decided_.IsFinal(spec_) || !CanResume(spec_)
                             ? std::vector<HostId>()
                             : facts.GetWitnessGroup().ListUnfilledWitnesses();
@@ -606,6 +615,7 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
                                      (services.now < deadline_ || announced_.Covers(decided_) ||
                                       lead_.facts_.IsBacklogged());
   if (is_deciding) frame.time_left = deadline_ - services.now;
+  frame.is_deadline_lost = is_deadline_lost_;
   // An earlier incarnation may have announced the ending before any watch started.
   if (announced_.HasEnded())
     frame.time_since_end = end_time_ ? services.now - *end_time_ : kMaxTimeout;

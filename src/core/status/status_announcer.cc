@@ -29,24 +29,35 @@ void StatusAnnouncer::AnnounceStatus(HostId host, StatusFrame frame, const Sched
 }
 
 void StatusAnnouncer::HandleTimeout(Id id) {
-  const Announcement& announcement = announcements_.at(id);
-  if (IsObsolete(id.second, announcement)) {
+  Announcement& announcement = announcements_.at(id);
+  if (UpdateRemoval(id.second, announcement)) {
     announcements_.erase(id);
-  } else {
+  } else if (announcement.removal_time == kNever) {
     transmitter_.Post(id.second, announcement.frame);
   }
 }
 
-bool StatusAnnouncer::IsObsolete(HostId host, const Announcement& announcement) const {
-  return services_.now >= announcement.expiry || services_.options.membership->IsRemoved(host);
+// A new host with the id of a removed one gets its manifests for copy_retention, and then needs
+// their outcomes.
+bool StatusAnnouncer::UpdateRemoval(HostId host, Announcement& announcement) {
+  if (services_.options.membership->IsRemoved(host)) {
+    announcement.retry.Stop();
+    announcement.removal_time = std::min(announcement.removal_time, services_.now);
+    return announcement.expiry != kNever ||
+           services_.now >= announcement.removal_time + services_.options.copy_retention;
+  }
+  if (std::exchange(announcement.removal_time, kNever) != kNever)
+    announcement.retry.AwaitAnswer(host, services_.AddJitter(kSweepInterval / 5),
+                                   Urgency::kBackground);
+  return services_.now >= announcement.expiry;
 }
 
 // A retry waits for as long as its host is unreachable, so it cannot notice its own expiry.
 void StatusAnnouncer::SweepSlice() {
   auto entry = announcements_.lower_bound(sweep_cursor_);
   for (size_t count = 0; count < kSliceSize && entry != announcements_.end(); ++count) {
-    entry = IsObsolete(entry->first.second, entry->second) ? announcements_.erase(entry)
-                                                           : std::next(entry);
+    entry = UpdateRemoval(entry->first.second, entry->second) ? announcements_.erase(entry)
+                                                              : std::next(entry);
   }
   const bool is_done = entry == announcements_.end();
   sweep_cursor_ = is_done ? Id{} : entry->first;
@@ -83,7 +94,8 @@ void StatusAnnouncer::QueryDeputies(CoflowKey key) {
 
 size_t StatusAnnouncer::CountUnacknowledgedSuccesses() const {
   return std::ranges::count_if(announcements_, [&](const auto& entry) {
-    return entry.second.expiry == kNever && !IsObsolete(entry.first.second, entry.second);
+    return entry.second.expiry == kNever &&
+           !services_.options.membership->IsRemoved(entry.first.second);
   });
 }
 

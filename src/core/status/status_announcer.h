@@ -47,11 +47,13 @@ class StatusAnnouncer {
 
     StatusFrame frame;
     Time expiry = Time::min();
+    Time removal_time = kNever;  // Since when the host is known to be in removed_host_ids.
     Retry retry;
   };
 
   void HandleTimeout(Id id);
-  [[nodiscard]] bool IsObsolete(HostId host, const Announcement& announcement) const;
+  // Suspends the retries while `host` is removed. Returns true if `announcement` is obsolete.
+  bool UpdateRemoval(HostId host, Announcement& announcement);
   void SweepSlice();
 
   NodeServices& services_;

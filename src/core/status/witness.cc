@@ -71,7 +71,7 @@ WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
 bool Witness::HasAbsentOwnerRecordedOutcome(HostId owner, CoflowKey key) const {
   const auto replica = replicas_.find(owner);
   if (services_.options.membership->Contains(owner) || replica == replicas_.end() ||
-      !replica->second.deputy ||
+      !replica->second.deputy || !replica->second.deputy->IsCaughtUp() ||
       replica->second.deputy->GetWitnessGroup().CountLaggingWitnesses() > 0) {
     return false;
   }

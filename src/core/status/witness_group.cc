@@ -34,6 +34,7 @@ WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Pee
       tick_timer_(services.timers, [this] { HandleTick(); }) {}
 
 void WitnessGroup::Start() {
+  former_witnesses_ = table_.GetWitnesses().current.witnesses;
   table_.DiscardUnreadableFacts();
   // This host may have mistaken itself for new, so its watermark must not cover any fact.
   if (IsOwner() && table_.GetWitnesses().current.witnesses.empty() &&
@@ -218,21 +219,23 @@ bool WitnessGroup::HasErasureAgreement() const {
 
 size_t WitnessGroup::CountLaggingWitnesses() const {
   const std::vector<HostId>& witnesses = GetWitnesses();
-  const size_t count = std::ranges::count_if(witnesses, [&](HostId host) {
+  // Release 0.5.0 ignores a removed owner's deputy, which may need its replica to catch up. If
+  // another host can replace such a witness, `target_` differs from the set until it has.
+  const auto ignores_deputy = [&](HostId host) {
     const WitnessLink* link = FindLink(host);
-    // Release 0.5.0 ignores a removed owner's deputy. If another host can replace such a witness,
-    // `target_` differs from the set until it has.
-    if (link != nullptr && !link->has_voted && IsLost(*link) &&
-        coordination_.peers.IsConfirmed(host) && !coordination_.peers.IsUnreachable(host) &&
-        delegate_.IsOwnerWithoutFlows()) {
-      return false;
-    }
+    return link != nullptr && !link->has_voted && IsLost(*link) &&
+           coordination_.peers.IsConfirmed(host) && !coordination_.peers.IsUnreachable(host) &&
+           delegate_.IsOwnerWithoutFlows();
+  };
+  const size_t count = std::ranges::count_if(witnesses, [&](HostId host) {
+    if (ignores_deputy(host)) return false;
+    const WitnessLink* link = FindLink(host);
     return link == nullptr || !link->IsFilled() || !link->HasStoredSet() ||
            link->silent_tick_count > 2 ||
            (NeedsHeartbeats(table_, GetWitnessSet()) && !coordination_.peers.IsConfirmed(host));
   });
   const bool is_deputy_unsafe =
-      !IsOwner() &&
+      !IsOwner() && std::ranges::none_of(witnesses, ignores_deputy) &&
       (!delegate_.IsCaughtUp() || (witnesses.size() < 2 && !delegate_.IsOwnerWithoutFlows()));
   return std::max<size_t>(count, target_.witnesses != witnesses || is_deputy_unsafe);
 }
@@ -242,6 +245,17 @@ void WitnessGroup::ConfirmWitnesses() {
   for (const HostId host : GetWitnesses()) {
     if (IsEligible(host)) coordination_.peers.RequestConfirmation(host);
   }
+}
+
+bool WitnessGroup::RequestClocks() {
+  former_witness_expiry_ = services_.now + services_.options.host_loss_timeout;
+  ScheduleUpdate();
+  const auto has_responded = [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    return !IsEligible(host) || (link != nullptr && link->state != WitnessState::kOpening);
+  };
+  return std::ranges::all_of(former_witnesses_, has_responded) &&
+         std::ranges::all_of(ListVoters(GetWitnessSet().current), has_responded);
 }
 
 std::string WitnessGroup::DescribeQuorum() const {
@@ -505,6 +519,8 @@ void WitnessGroup::UpdateLinks() {
   const WitnessSet& set = GetWitnessSet();
   std::vector<HostId> hosts = ListVoters(set.current);
   if (set.next) std::ranges::copy(ListVoters(*set.next), std::back_inserter(hosts));
+  if (services_.now < former_witness_expiry_ && delegate_.IsCaughtUp())
+    std::ranges::copy(former_witnesses_, std::back_inserter(hosts));
   size_t usable_count = 0;
   VisitRing(*services_.options.membership, coordination_.owner, 1, [&](HostId host) {
     if (IsMergingHistories()) return false;

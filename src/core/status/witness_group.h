@@ -71,6 +71,10 @@ class WitnessGroup {
   void HandleMembership();
   // Each witness counts as lagging until it has responded again.
   void ConfirmWitnesses();
+  // A deputy may have replaced the witnesses on whose clocks a deadline is recorded. Keeps links to
+  // those that this host's disk named, for host_loss_timeout. Returns true once they and all voters
+  // have sent a reading of their clocks.
+  bool RequestClocks();
   // The owner calls this when it stops merging. From then on it overwrites the replicas, so it
   // resigns if one has a later version that it has not written itself.
   void StartFencing() { own_epochs_.insert(epoch_); }
@@ -213,6 +217,8 @@ class WitnessGroup {
   int loss_tick_count_ = WitnessTicks::kLoss;
   uint64_t tick_count_ = 0;
   Time next_repeat_time_;
+  std::vector<HostId> former_witnesses_;  // See RequestClocks.
+  Time former_witness_expiry_ = Time::min();
   Time unverified_quorum_time_ = kNever;
   Timer update_timer_;
   Timer tick_timer_;

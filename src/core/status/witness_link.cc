@@ -115,6 +115,10 @@ bool WitnessLink::HandleState(const WitnessStateFrame& frame) {
     needs_state_ = false;
     open_retry_.Stop();
   }
+  if (state == WitnessState::kVoted) {
+    clock_offset_time_ = coordination_.services.now;
+    clock_offset = frame.clock.time - clock_offset_time_;
+  }
   if (state != WitnessState::kOpening) return false;
   response = frame;
   has_watermark = frame.watermark != FactVersion{};
