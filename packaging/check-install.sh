@@ -43,6 +43,11 @@ systemd-analyze verify --man=false /lib/systemd/system/coflowd.service
 systemd-analyze security --offline=true --threshold=20 /lib/systemd/system/coflowd.service | tail -1
 dpkg-deb --fsys-tarfile "$source_directory"/dist/coflow_*.deb |
   tar --list ./usr/share/man/man1/coflow.1.gz ./usr/share/man/man8/coflowd.8.gz
+dpkg-deb --control "$source_directory"/dist/coflow_*.deb control
+if grep -w restart control/postinst || grep -sw stop control/preinst; then
+  echo "error: an upgrade of the package coflow must leave coflowd running" >&2
+  exit 1
+fi
 
 coflow cluster up --hosts 3 --json >cluster.json
 mapfile -t sockets < <("$python" -c 'import json
