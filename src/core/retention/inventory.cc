@@ -221,15 +221,20 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
   if (holding.AreAllFlowsReleased() && (!holding.spec.finish_late || holding.HasOutcome())) {
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
-  while (!manifest.WriteParts(/*includes_last_part=*/true)) {
-  }
-  // Parts count only with a fact that has their digest.
+  NoteChange(holding.key);
+}
+
+bool Inventory::WriteReleases(Holding& holding) {
+  if (holding.state == HoldingState::kReleased) return true;
+  Manifest& manifest = *holding.manifest;
+  if (!manifest.WriteParts(/*includes_last_part=*/true)) return false;
+  // Parts count only with a fact.
   if (holding.state < HoldingState::kSealed && manifest.CountFlows(FlowState::kReleased) > 0) {
     holding.storage.FlushBatch();
     holding.digest = manifest.GetDigest();
     WriteFact(holding);
   }
-  NoteChange(holding.key);
+  return true;
 }
 
 // The bytes are dropped before the fact is committed, so that a release frees a full disk.

@@ -126,6 +126,8 @@ class Inventory {
   // These take effect at once, and survive the loss of the disk once the facts are committed.
   void ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids);
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);
+  // Writes a slice of the facts that ReleaseFlows has changed. Returns true after the last.
+  bool WriteReleases(Holding& holding);
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
   void SetQuarantine(Holding& holding, Quarantine quarantine);

@@ -181,27 +181,36 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
                  view.spec.id, view.spec.owner_uid, services_.options.host)
           .value();
     }
+    bool is_written = true;
     if (operation.flow_ids.empty()) {
       inventory_.ReleaseHolding(view.spec, view.key, view.GetOutcome());
     } else if (holding != nullptr && holding->state != HoldingState::kReleased) {
       const auto ids = std::span(operation.flow_ids).subspan(operation.next_index);
       if (view.GetState() == ViewState::kFinished)
         inventory_.RecordOutcome(*holding, view.GetOutcome());
-      inventory_.ReleaseFlows(*holding, ids.first(std::min(ids.size(), kSliceSize)));
+      const auto slice = ids.first(std::min(ids.size(), kSliceSize));
+      inventory_.ReleaseFlows(*holding, slice);
+      operation.next_index += slice.size();
       if (ids.size() > kSliceSize) {
-        operation.next_index += kSliceSize;
         operation.timer.Set(services_.now + kSliceInterval);
         return std::nullopt;
       }
+      is_written = inventory_.WriteReleases(*holding);
     }
     if (view.spec.recomputable) return Done{};
     operation.is_committing = true;
     operation.expiry = kNever;
-    facts_.WaitUntilCommitted(operation.kind == Kind::kSyncedRelease ? 0s : kLazySync,
-                              [this, handle, key = view.key] {
-                                if (operations_.Erase(key, handle))
-                                  services_.environment.SendReply(handle, Done{});
-                              });
+    // Commits are ordered, so the next slice waits for this one instead of delaying other coflows.
+    facts_.WaitUntilCommitted(
+        operation.kind == Kind::kSyncedRelease || !is_written ? 0s : kLazySync,
+        [this, handle, is_written, key = view.key] {
+          if (is_written && operations_.Erase(key, handle)) {
+            services_.environment.SendReply(handle, Done{});
+          } else if (Operation* release = operations_.Find(key, handle)) {
+            release->is_committing = false;
+            NoteChange(key);
+          }
+        });
   }
   if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
     return std::nullopt;

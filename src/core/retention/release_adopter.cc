@@ -44,7 +44,10 @@ void ReleaseAdopter::AdoptFlowReleases(Holding& holding, Bytes value) {
       flow_ids.push_back(entry.attempt.flow_id);
     }
   }
-  if (!flow_ids.empty()) inventory_.ReleaseFlows(holding, flow_ids);
+  if (flow_ids.empty()) return;
+  inventory_.ReleaseFlows(holding, flow_ids);
+  while (!inventory_.WriteReleases(holding)) {
+  }
 }
 
 }  // namespace coflow
