@@ -360,6 +360,9 @@ ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt&
 
 ReceiptFrame Inventory::MakeReceipt(const Holding& holding, const Attempt& attempt) const {
   ReceiptFrame receipt = MakeListedReceipt(holding, attempt);
+  // No later Receipt can judge the attempt if a success has no manifest, so the sender must not
+  // poll.
+  receipt.outcome.is_unknown |= holding.outcome.IsSuccess() && !holding.was_sealed;
   if (receipt.result != AttemptResult::kAccepted) return receipt;
   const Manifest* manifest = holding.manifest.get();
   Manifest reread(facts_, holder_monitor_, holding.key, holding.spec.recomputable);
@@ -371,6 +374,7 @@ ReceiptFrame Inventory::MakeReceipt(const Holding& holding, const Attempt& attem
   const ManifestFlow* flow = manifest->FindFlow(attempt.flow_id);
   if (manifest->GetDigest() != holding.digest) {
     receipt.result = AttemptResult::kPending;
+    receipt.outcome.is_unknown = true;
   } else if (flow == nullptr || flow->attempt != attempt) {
     receipt.result = flow == nullptr ? AttemptResult::kUnlisted : AttemptResult::kConflict;
     receipt.is_released = true;
