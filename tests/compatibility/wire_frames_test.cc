@@ -76,7 +76,8 @@ template <typename Message>
 std::vector<std::byte> EncodeSampleOf050() {
   Message frame;
   FieldNumberer(/*has_trailing_fields=*/false)(frame);
-  if constexpr (std::is_same_v<Message, PongFrame>) frame.has_failed_disk = false;
+  if constexpr (std::is_same_v<Message, PongFrame>)
+    frame.has_failed_disk = frame.has_other_address = false;
   if constexpr (std::is_same_v<Message, StatusFrame>) frame.is_deadline_lost = false;
   if constexpr (std::is_same_v<Message, WitnessStateFrame>)
     frame.has_had_facts = frame.may_erase_facts = false;
