@@ -6,7 +6,10 @@ NodeServices::NodeServices(NodeOptions node_options, Environment& node_environme
     : options(std::move(node_options)),
       environment(node_environment),
       now(start_time),
-      random(options.boot_id) {}
+      random(options.boot_id) {
+  // Some limits are multiples of the quota, and must not overflow.
+  options.memory_quota_bytes = std::min(options.memory_quota_bytes, UINT64_MAX / 64);
+}
 
 double NodeServices::GetLinkMbps(HostId host) const {
   constexpr double kRemovedHostMbps = 1000;

@@ -137,5 +137,16 @@ TEST_F(SharedQuotaTest, LargeGatherLeavesRoomForQueriesAndCalls) {
   }
 }
 
+TEST_F(SharedQuotaTest, LargestQuotaRefusesNoSend) {
+  cluster = std::make_unique<SimulatedCluster>(SimulatedClusterOptions{
+      .host_count = kShardCount + 1, .node = {.memory_quota_bytes = uint64_t{1} << 60}});
+  cluster->RunFor(1s);
+  StartStoredFanIn();
+  cluster->RunFor(1us);
+  StartStoredFanIn();
+  cluster->RunFor(1s);
+  EXPECT_EQ(GetLeadMetrics().coflows_completed, 2);
+}
+
 }  // namespace
 }  // namespace coflow
