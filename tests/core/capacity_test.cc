@@ -79,6 +79,20 @@ TEST_F(CapacityTest, BusySenderMeasuresItsSlowPath) {
   EXPECT_NEAR(GetHost(0).GetMetrics().egress_capacity_bytes_per_second * 8e-6, 60, 6);
 }
 
+TEST_F(CapacityTest, SlowPathWithAnUnsteadyRateIsMeasured) {
+  Start({.host_count = 3, .fabric = {.link_mbps = 100}});
+  cluster->RunFor(1s);
+  Launch(0, {.timeout = 3s, .flows = {{0, 1, 0}}}, 8'000'000);
+  int named_count = 0;
+  for (int step = 0; step < 60; ++step) {
+    cluster->GetFabric().SetImpairments(0, {.path_mbps = step % 2 == 0 ? 3U : 10U});
+    cluster->RunFor(50ms);
+    named_count +=
+        GetHost(0).GetMetrics().egress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath);
+  }
+  EXPECT_GT(named_count, 30);
+}
+
 // The parameter is whether the path is long from the start.
 class LongPathTest : public CapacityTest, public testing::WithParamInterface<bool> {};
 

@@ -68,6 +68,11 @@ std::optional<PathEstimator::Sample> PathEstimator::FindBusySample(
   }
   const double queue_bytes = sample.GetMbps() * current.queue_delay.count() / 8000;
   if (queue_bytes < kPortTuning.path.min_queue_share * GetMinProbeSpacing()) return std::nullopt;
+  // A pause ends with a burst of late responses, so the rate must be below the link's as well.
+  sample.has_long_queue =
+      is_same_queue &&
+      std::min(last_.queue_delay, current.queue_delay) > kPortTuning.path.max_jitter_delay &&
+      sample.GetMbps() < services_.GetLinkMbps(services_.options.host);
   return sample;
 }
 
@@ -75,10 +80,13 @@ PathEstimator::Series PathEstimator::FindAgreeingSeries() const {
   Series series;
   double min_mbps = busy_samples_.back().GetMbps();
   double max_mbps = min_mbps;
+  // A rough estimate is better than none, but must not replace a precise one.
+  bool has_long_queue = !mbps_;
   for (auto sample = busy_samples_.rbegin(); sample != busy_samples_.rend(); ++sample) {
     min_mbps = std::min(min_mbps, sample->GetMbps());
     max_mbps = std::max(max_mbps, sample->GetMbps());
-    if (max_mbps > kPortTuning.path.max_sample_ratio * min_mbps) break;
+    has_long_queue &= sample->has_long_queue;
+    if (!has_long_queue && max_mbps > kPortTuning.path.max_sample_ratio * min_mbps) break;
     series = {{series.total.bytes + sample->bytes, series.total.time + sample->time},
               series.count + 1};
   }

@@ -5,7 +5,8 @@
 // be busy or still computing. So the port sends *probes* to random hosts. A probe waits in the same
 // switch queue as payload. If it is delayed, the bytes that passed while it waited are a sample of
 // the rate. Jitter delays probes too, but its samples vary with the offered load, whereas those of
-// a bottleneck agree. So only a series of samples that agree sets the estimate.
+// a bottleneck agree. So only a series of samples that agree sets the estimate. The exception
+// is a queue too long for jitter, whose bottleneck may have an unsteady rate.
 //
 // While probes find no queue, the port is paced above the estimate, which follows the rate that is
 // then delivered. Probes are sent after a number of bytes, so an idle port sends none, and a port
@@ -52,6 +53,7 @@ class PathEstimator {
 
     uint64_t bytes = 0;
     Duration time{};
+    bool has_long_queue = false;
   };
   struct Series {
     Sample total;

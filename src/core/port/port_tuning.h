@@ -59,6 +59,8 @@ struct PortTuning {
     size_t min_confirmation_length = 3;
     double max_confirmation_ratio = 1.15;
     size_t max_series_length = 8;
+    // Jitter does not explain a longer delay, so the rates of such samples need not agree.
+    Duration max_jitter_delay = 100ms;
     // The delivered rate that raises an estimate spans this many of the least spacings.
     uint64_t spacings_per_increase = 4;
     // An estimate above this share of the link rate is taken for noise.
