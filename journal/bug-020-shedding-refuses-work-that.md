@@ -12,6 +12,17 @@ Those three were not measured again.
 **Cause**: The lead sees only end-to-end delays. A few slow queries in a row, as after a burst or a stall, look like the start of an
 overload; see [what limits the controller](shedding.md#the-standing-delay). Two other causes are fixed as K139 and K178.
 
-**Fix**: None. Every setting of the controller that reacted later lost more in real overloads.
+**Fix**: None. Every setting of the controller that reacted later lost more in real overloads. A trace of seed 9359 shows the
+proportional term shedding: a burst multiplies the running count, and the threshold falls to 1% for milliseconds while the integral term sheds nothing.
+An attempt left that term out until the integral term had fallen by a given depth, or the predicted queueing exceeded a limit. On time, in percent:
+
+| Limit, depth | Seed 9359 | Seeds 9060 to 9109 | Seed 9064, an overloaded CPU | `OverloadTest` |
+|---|---|---|---|---|
+| Unchanged | 92.8 | 90.73 | 73.0 | Passes |
+| 1.3, 0.7 | 96.7 | 90.48 | 66.8 | Fails |
+| 2.5, 0.3 | Not run | 90.51 | 64.3 | Not run |
+| 2.5, 0.1 | 95.2 | Not run | Not run | Passes |
+
+That would make the script hold, but loses more gathers than it saves, so it was not kept.
 
 **Tests**: `tests/reproductions/gather/shedding_refuses_feasible_gathers.py`, expected to fail.

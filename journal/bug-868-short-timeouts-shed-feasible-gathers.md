@@ -1,0 +1,19 @@
+# K868: Gathers whose timeout is below the handler's time get feasible ones shed
+
+Status: open
+Severity: other
+
+**Found by** the independent, model-run test of the core.
+
+**Symptom.** R7, B14: a handler takes 30 ms, and most workers are idle. One job calls it with a timeout of 20 ms. Of another job's
+gathers with 300 ms, for the same user and service, 29% to 94% were shed.
+
+**Cause.** From reading the code: an expiry counts as a delay of the whole mean timeout, whatever its own timeout was, and a
+threshold applies to every timeout.
+
+**Fix.** None has been attempted. A lead that never gets a reply cannot tell a slow handler from a queue inside the job, so the
+controller would have to distinguish timeouts.
+
+**Cost.** None.
+
+**Tests.** Script: `gather/short_timeouts_shed_feasible_gathers`, expected to fail.
