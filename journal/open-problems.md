@@ -97,8 +97,6 @@ The independent, model-run tests left these, most of them from reading the code.
   loop is saturated, and the controller sheds queries of the light user too.
 - On a shared disk, stored queries miss for about 2 s when a flow of 4 GB ends, which left 97% on time. The end of a coflow of a million flows had the
   same effect in most runs, in tmpfs. Most of those queries are shed after a shorter stall, which is undiagnosed.
-- With five runnable threads for each CPU, a path of a tenth of `link_mbps` took up to two minutes or more to be named as the bottleneck, as in 0.5.0.
-  `test_path_slower_than_link_mbps_is_named` then timed out in 2 of 24 runs.
 - `BulkThrottle` is slow beside a busy machine's delays: that flow of 4 GB took 21 to 51 s.
 - After a rate halves, stored coflows were 4.7 points below the right setting on one seed of three, and 3.6 with shedding off.
 - The agreement that `PathEstimator` requires of its samples has been run only in the simulator. So has the uplinks' slowdown for resends.
@@ -118,7 +116,7 @@ The independent, model-run tests left these, most of them from reading the code.
   0.09, and to 0.13 in a service's first gathers.
 - On compute, a reply that outlives its grant more than 90 ms before the deadline still costs two more datagrams. With 0.1% loss at load 0.7, 98.4% are on time.
 - A gather whose reply is announced is always planned, so thousands of such gathers still lengthen each poll of the port.
-  The limit of 256 planned gathers was measured only in the simulator, and an urgent gather cannot displace one of them.
+  The limit of 256 planned gathers was measured only in the simulator.
 
 ## Interfaces
 

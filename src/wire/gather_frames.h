@@ -170,12 +170,15 @@ struct ReplyFrame {
   uint64_t ungranted_size = 0;   // The suffix that waits for GrantFrames.
   uint32_t handler_time_us = 0;  // From the start of the handler to its answer.
   uint32_t queue_time_us = 0;    // How long the call waited in the node's queue for a worker.
+  // The part of the handler's time in which a nested gather awaited only optional replies.
+  uint32_t optional_wait_us = 0;
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
           handler_time_us, queue_time_us);
+    if (Codec::kIsDecoder || optional_wait_us > 0) SerializeTrailingFields(codec, optional_wait_us);
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
                   payload.size() <= size - ungranted_size);
@@ -184,6 +187,7 @@ struct ReplyFrame {
 
 // An upper bound on the encoded size of a ReplyFrame that a whole reply follows.
 inline constexpr size_t kMaxReplyHeaderBytes = 33;
+inline constexpr size_t kMaxOptionalWaitBytes = 5;  // In addition, unless that field is 0.
 
 enum class CallProgress : uint8_t {
   kUnknown,  // The host has no such call, and needs the request's body.

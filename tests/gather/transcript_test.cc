@@ -446,6 +446,35 @@ TEST_F(LeadTranscriptTest, CorruptRepliesFailOverAndAreNeverDelivered) {
   EXPECT_EQ(results.front().result.error().code, ErrorCode::kDataLoss);
 }
 
+TEST_F(LeadTranscriptTest, ReplyThatMixesAHedgeAndAFailoverIsRequestedAgain) {
+  for (int step = 0; transcript.GetHost().GetMetrics().requests_hedged == 0; ++step) {
+    ASSERT_LT(step, 40'000);
+    transcript.RunFor(10us);
+  }
+  transcript.Feed(1, CallProgressFrame{key, 0, CallProgress::kFailed, ErrorCode::kUnavailable});
+  ReplyFrame first_run = MakeReply("first");
+  first_run.payload = AsBytes("fi");
+  transcript.Feed(2, first_run);
+  transcript.Feed(2, DataFrame{.key = key, .offset = 2, .payload = AsBytes("her")});
+  transcript.Feed(2, MakeReply("other"));
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_TRUE(results.front().result);
+}
+
+TEST_F(LeadTranscriptTest, RepliesOfManyRunsAreNoDataLoss) {
+  transcript.Feed(1, CallProgressFrame{key, 0, CallProgress::kUnknown});
+  for (const char* text : {"run 1", "run 2", "run 3", "run 4", "run 5"}) {
+    ReplyFrame run = MakeReply(text);
+    run.payload = AsBytes("ru");
+    transcript.Feed(1, run);
+    transcript.Feed(1, DataFrame{.key = key, .offset = 2, .payload = AsBytes("her")});
+  }
+  EXPECT_EQ(transcript.GetHost().GetMetrics().checksum_failures, 0);
+  transcript.Feed(1, MakeReply("other"));
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_TRUE(results.front().result);
+}
+
 TEST_F(LeadTranscriptTest, ReplyThatMixesTwoRunsIsRequestedAgain) {
   transcript.Feed(1, CallProgressFrame{key, 0, CallProgress::kUnknown});
   ReplyFrame first_run = MakeReply("first");

@@ -45,6 +45,13 @@ struct NestedDemotion {
   DemotionCause cause;
 };
 
+// An event: a gather that is nested in a call of `client` has waited for optional replies.
+struct NestedWait {
+  ClientId client;
+  uint64_t parent_call_id;
+  Duration optional_wait;
+};
+
 // An event: a running call has been demoted, or else is no longer a hedge.
 struct ParentUpdate {
   uint64_t call_id;
@@ -82,6 +89,7 @@ struct Call {
   SheddingRank shedding_rank;
   uint32_t queue_time_us = 0;  // See ReplyFrame.
   uint32_t handler_time_us = 0;
+  uint32_t optional_wait_us = 0;
   ErrorCode error_code = ErrorCode::kInternal;
   uint64_t checksum = 0;
   PayloadRef payload;  // The request until the answer; then the reply, or the error's message.

@@ -78,7 +78,8 @@ Time CallServer::BoundIssueTime(HostId peer, const RequestFrame& frame) {
   return std::min(bound, services_.now);
 }
 
-void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload) {
+void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload,
+                               Time max_deadline) {
   const GatherId& gather = frame.gather;
   // A relay can hold a request while its lead restarts, and its age is then unknown. If instead the
   // incarnation is a new one, the lead's retry verifies it.
@@ -91,7 +92,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
       ComputeGrantExpiry(ports_, gather.lead, gather.lead_boot_id, frame.issue_time);
   // Only a delay that no slew of a clock can explain may shorten the deadline.
   const Time issue_time = BoundIssueTime(peer, frame);
-  const Time deadline = issue_time + frame.time_left;
+  const Time deadline = std::min(issue_time + frame.time_left, max_deadline);
   if (deadline <= services_.now) {
     ++services_.metrics.requests_expired;
     return;
@@ -284,6 +285,13 @@ void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
                                    Urgency{call.deadline});
 }
 
+void CallServer::RecordNestedWait(const NestedWait& wait) {
+  const Call* running = FindRunningCall(wait.client, wait.parent_call_id);
+  if (running == nullptr) return;
+  uint32_t& wait_us = calls_.at(running->key).optional_wait_us;
+  wait_us = std::max(wait_us, static_cast<uint32_t>(wait.optional_wait / 1us));
+}
+
 bool CallServer::IsUnfinished(const Call& call) {
   const auto* message = sender_.Find(call.key.first, call.spec.lead, call.key.second);
   return call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished());
@@ -305,12 +313,13 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
     return memory.GetUsedBytes() + new_bytes <= kRetainedQuotaShare * memory.quota_bytes ||
            memory.call_bytes + new_bytes <= kMinRetainedQuotaShare * memory.quota_bytes;
   };
-  // The calls that were accepted up to the user's share need room for their replies.
-  const double user_share =
-      call_count > 0 ? options.user_quota_share : (3 + options.user_quota_share) / 4;
   const uint64_t max_skipped_count = kMinSkippedCallCount + size / kBytesPerSkippedCall;
   const auto is_within_share = [&](uint64_t call_bytes) {
-    return call_bytes + router_.GetDownloadBytes(uid) < user_share * memory.quota_bytes;
+    const uint64_t user_bytes = call_bytes + router_.GetDownloadBytes(uid);
+    // The calls that were accepted up to the user's share need some room for their replies.
+    const double reply_share = (1 + 3 * options.user_quota_share) / 4;
+    return user_bytes < options.user_quota_share * memory.quota_bytes ||
+           (call_count == 0 && user_bytes + new_bytes <= reply_share * memory.quota_bytes);
   };
   for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count))
@@ -407,11 +416,14 @@ void CallServer::SendReply(Call& call) {
                          .size = bytes.size(),
                          .checksum = call.checksum,
                          .handler_time_us = call.handler_time_us,
-                         .queue_time_us = call.queue_time_us};
+                         .queue_time_us = call.queue_time_us,
+                         .optional_wait_us = call.optional_wait_us};
+  const size_t header_size =
+      kMaxReplyHeaderBytes + (call.optional_wait_us > 0 ? kMaxOptionalWaitBytes : 0);
   SetState(call.state, CallState::kAnnounced);
   const bool is_one_granted_datagram =
       bytes.size() <= call.grant.size && services_.now <= call.grant.expiry &&
-      bytes.size() + kMaxReplyHeaderBytes <= transmitter_.GetMaxPlaintextSize(lead);
+      bytes.size() + header_size <= transmitter_.GetMaxPlaintextSize(lead);
   if (is_one_granted_datagram && !sender_.HasGather(key) &&
       ports_.GetEgress().TrySendQueryDatagram(lead, call.spec, call.deadline, call.status, frame,
                                               bytes)) {
@@ -436,8 +448,8 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   const CoflowKey key = frame.gather.GetKey();
   if (frame.status == Status::kDemoted) sender_.MergeStatus(key, frame.status);
   for (const auto [host, shard_index] : frame.targets) {
+    if (frame.status == Status::kMissed) router_.CancelDownload(key, {host, shard_index});
     if (host != services_.options.host) continue;
-    if (frame.status == Status::kMissed) router_.CancelDownload(key, shard_index);
     const auto found = calls_.find(CallKey(key, shard_index));
     if (found == calls_.end()) continue;
     Call& call = found->second;

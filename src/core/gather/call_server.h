@@ -31,13 +31,16 @@ class CallServer {
   }
   void HandleAnswer(ClientId client, AnswerRequest answer);
 
-  // `payload` is null, or shares the bytes of the frame's payload.
-  void HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload = nullptr);
+  // `payload` is null, or shares the bytes of the frame's payload. The bound on the deadline gets
+  // looser with the frame's age, so a frame that was held keeps its first one as `max_deadline`.
+  void HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload = nullptr,
+                     Time max_deadline = kNever);
   void HandleStatus(HostId peer, const GatherStatusFrame& frame);
   // Null unless `client` has the call, and it is neither answered nor cancelled.
   const Call* FindRunningCall(ClientId client, uint64_t call_id);
   // Proposes to the parent's lead that it demote the parent's gather too.
   void ReportNestedDemotion(NestedDemotion demotion);
+  void RecordNestedWait(const NestedWait& wait);
   std::vector<ParentUpdate> TakeParentUpdates() { return std::exchange(parent_updates_, {}); }
   // Frees the calls whose deadline has passed, and gives others to free workers.
   void Poll();

@@ -139,6 +139,12 @@ void Gather::UpdatePortNeed() {
   if (ComputePortNeed() == needs_port_) return;
   needs_port_ = !needs_port_;
   resources_.planned_count += needs_port_ ? 1 : -1;
+  auto& planned = resources_.planned_gathers[query_.uid];
+  if (needs_port_) {
+    planned.emplace(request_.deadline, GetKey());
+  } else {
+    planned.erase({request_.deadline, GetKey()});
+  }
   resources_.has_new_demands |= needs_port_;
   UpdateHasWork();
 }
@@ -197,6 +203,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     }
     shard.receiver.reset();
   }
+  shard.optional_wait = std::min(frame.optional_wait_us, frame.handler_time_us) * 1us;
   shard.response_delay = services_.now - shard.start_time - frame.queue_time_us * 1us;
   shard.handler_time = frame.handler_time_us * 1us;
   cost_.AddReply(shard.index, shard.handler_time);
@@ -231,7 +238,12 @@ void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
   if (transfer.IsReceived()) {
     PayloadRef reply = shard.receiver->TakeVerifiedMessage();
     // A repeated request runs an evicted call again, and a DataFrame does not name its run.
-    const bool may_mix_runs = shard.request_count > 1 + std::popcount(shard.failed_replicas);
+    const bool may_mix_runs =
+        shard.is_hedged || shard.request_count > 1 + std::popcount(shard.failed_replicas);
+    // Only repeated failures of the same reply show that it is corrupt.
+    const uint64_t checksum = shard.receiver->GetChecksum();
+    if (!reply && std::exchange(shard.failed_checksum, checksum) != checksum)
+      shard.mixed_reply_count = 0;
     if (!reply && may_mix_runs && shard.mixed_reply_count < kMaxMixedReplyCount) {
       ++shard.mixed_reply_count;
       shard.receiver.reset();
@@ -291,6 +303,10 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   last_shard_ = &shard;
   if (result) {
     ++services_.metrics.flows_verified;
+    if (missing_required_count_ > 0) {
+      --missing_required_count_;
+      required_wait_ = std::max(required_wait_, GetAge() - shard.optional_wait);
+    }
     delivered_bytes_ += (*result)->GetSize();
     dropped_count_ -= std::exchange(shard.is_dropped, false) ? 1 : 0;
     switcher_.HandleReply(shard, host);
@@ -526,6 +542,8 @@ void Gather::RecordOutcome() {
       slow_flows.push_back(table_.DescribeShard(shard, start_time));
     }
   }
+  if (request_.parent_call_id != 0)
+    resources_.nested_waits.push_back({handle_.client, request_.parent_call_id, GetOptionalWait()});
   scheduler_.UpdateHistory();
   monitor_.UpdateModel();
   if (!is_parent_demoted_)

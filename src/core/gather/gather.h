@@ -27,6 +27,9 @@ struct GatherResources {
   bool has_new_demands = false;                // One has joined it since the port's last Poll.
   // The demoted gathers that wait for room in the plan, by deadline.
   absl::btree_set<std::pair<Time, CoflowKey>> displaced_gathers;
+  // For each uid, the gathers that `planned_count` counts, by deadline.
+  absl::btree_map<uint32_t, absl::btree_set<std::pair<Time, CoflowKey>>> planned_gathers;
+  std::vector<NestedWait> nested_waits;
 };
 
 class Gather final : private InboundGroup {
@@ -66,6 +69,10 @@ class Gather final : private InboundGroup {
   [[nodiscard]] uint64_t GetParentCallId() const { return request_.parent_call_id; }
   [[nodiscard]] uint32_t GetCallerUid() const { return query_.uid; }
   [[nodiscard]] uint64_t SumRequestBytes() const;
+  // For how long it, or gathers nested in its calls, have waited for replies that are not required.
+  [[nodiscard]] Duration GetOptionalWait() const {
+    return missing_required_count_ == 0 ? GetAge() - required_wait_ : Duration::zero();
+  }
   [[nodiscard]] uint32_t GetShardCount() const { return table_.GetSize(); }
 
  private:
@@ -139,6 +146,8 @@ class Gather final : private InboundGroup {
   ReplyArena arena_;
 
   uint32_t dropped_count_ = 0;
+  uint32_t missing_required_count_ = CountRequiredReplies(request_, table_.GetSize());
+  Duration required_wait_{};
   uint64_t delivered_bytes_ = 0;
   const Shard* last_shard_ = nullptr;  // The last one that got a result.
 };

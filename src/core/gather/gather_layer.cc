@@ -16,6 +16,8 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, ServeReq
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/, AnswerRequest request) {
+  if (const Duration wait = lead_.GetOptionalWait(request.call_id); wait > Duration::zero())
+    server_.RecordNestedWait({handle.client, request.call_id, wait});
   server_.HandleAnswer(handle.client, std::move(request));
   return {};
 }
@@ -70,7 +72,7 @@ bool GatherLayer::HandleData(HostId peer, const DataFrame& frame) {
   }
   if (!router_.HasDownload(frame)) return false;
   if (const auto request = router_.HandleData(peer, frame)) {
-    server_.HandleRequest(request->peer, request->frame, request->payload);
+    server_.HandleRequest(request->peer, request->frame, request->payload, request->deadline);
   }
   return true;
 }
@@ -88,6 +90,7 @@ bool GatherLayer::Poll() {
   for (NestedDemotion& demotion : lead_.TakeNestedDemotions()) {
     server_.ReportNestedDemotion(std::move(demotion));
   }
+  for (const NestedWait& wait : lead_.TakeNestedWaits()) server_.RecordNestedWait(wait);
   return needs_port_poll;
 }
 

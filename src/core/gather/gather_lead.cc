@@ -112,7 +112,7 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     if (parent->status == Status::kDemoted) gather->DemoteWithParent();
   }
   gathers_.emplace(id.GetKey(), std::move(gather));
-  waiting_gathers_.emplace(deadline, id.GetKey());
+  waiting_gathers_.emplace(uid, deadline, id.GetKey());
   ActivateGathers();
   return {};
 }
@@ -125,11 +125,36 @@ void GatherLead::UpdateNestedGathers(const ParentUpdate& update) {
                 });
 }
 
+Duration GatherLead::GetOptionalWait(uint64_t parent_call_id) const {
+  Duration wait{};
+  std::for_each(nested_gathers_.lower_bound({parent_call_id, 0}),
+                nested_gathers_.upper_bound({parent_call_id, UINT64_MAX}), [&](const auto& entry) {
+                  wait = std::max(wait, gathers_.at(entry.second)->GetOptionalWait());
+                });
+  return wait;
+}
+
+// A full plan still takes the most urgent gathers of each user, since the port may serve them
+// first.
+bool GatherLead::HasPlanSlot(uint32_t uid, Time deadline) {
+  const size_t max_count = services_.options.gather.max_planned_count;
+  if (resources_.planned_count < max_count) return true;
+  const size_t urgent_count = max_count / 4;
+  const auto& planned = resources_.planned_gathers[uid];
+  return planned.size() < urgent_count ||
+         (urgent_count > 0 && planned.size() < max_count + urgent_count &&
+          deadline < std::next(planned.begin(), static_cast<ptrdiff_t>(urgent_count) - 1)->first);
+}
+
 void GatherLead::ActivateGathers() {
-  while (!waiting_gathers_.empty() &&
-         resources_.planned_count < services_.options.gather.max_planned_count) {
-    gathers_.at(waiting_gathers_.begin()->second)->Activate();
-    waiting_gathers_.erase(waiting_gathers_.begin());
+  for (auto entry = waiting_gathers_.begin(); entry != waiting_gathers_.end();) {
+    const auto [uid, deadline, key] = *entry;
+    if (HasPlanSlot(uid, deadline)) {
+      gathers_.at(key)->Activate();
+      entry = waiting_gathers_.erase(entry);
+    } else {
+      entry = waiting_gathers_.upper_bound({uid, kNever, UINT64_MAX});
+    }
   }
   auto& displaced = resources_.displaced_gathers;
   while (!displaced.empty() &&
@@ -187,7 +212,7 @@ bool GatherLead::Poll() {
     shard_counts_.Remove(gather.GetCallerUid(), gather.GetShardCount());
     request_bytes_by_uid_[gather.GetCallerUid()] -= gather.SumRequestBytes();
     gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
-    waiting_gathers_.erase({gather.GetDeadline(), key});
+    waiting_gathers_.erase({gather.GetCallerUid(), gather.GetDeadline(), key});
     resources_.displaced_gathers.erase({gather.GetDeadline(), key});
     nested_gathers_.erase({gather.GetParentCallId(), key});
     gathers_.erase(found);

@@ -32,6 +32,10 @@ class GatherLead {
   // Call it after each Poll of the ingress port. Returns true if that port needs another Poll.
   bool Poll();
 
+  std::vector<NestedWait> TakeNestedWaits() { return std::exchange(resources_.nested_waits, {}); }
+  // The longest of the running gathers that are nested in the call.
+  [[nodiscard]] Duration GetOptionalWait(uint64_t parent_call_id) const;
+
   [[nodiscard]] size_t GetGatherCount() const { return gathers_.size(); }
   [[nodiscard]] std::optional<Time> GetLatestDeadline() const;
   [[nodiscard]] Time GetEarliestStartTime() const;
@@ -44,13 +48,14 @@ class GatherLead {
   Duration MeasureAge(ClientId client, const GatherRequest& request);
   // Moves waiting gathers into the port's plan while it has room.
   void ActivateGathers();
+  [[nodiscard]] bool HasPlanSlot(uint32_t uid, Time deadline);
 
   NodeServices& services_;
   GatherResources resources_;
   std::map<ServiceName, std::shared_ptr<ServiceHistory>, ServiceNameLess> histories_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Gather>> gathers_;
   absl::btree_map<std::pair<ClientId, uint64_t>, Gather*> gathers_by_handle_;
-  absl::btree_set<std::pair<Time, CoflowKey>> waiting_gathers_;     // By deadline.
+  absl::btree_set<std::tuple<uint32_t, Time, CoflowKey>> waiting_gathers_;  // By uid and deadline.
   absl::btree_set<std::pair<uint64_t, CoflowKey>> nested_gathers_;  // By their parent's call id.
   absl::flat_hash_map<uint32_t, uint64_t> request_bytes_by_uid_;
   absl::flat_hash_map<ClientId, Time> first_gather_times_;

@@ -9,14 +9,14 @@ constexpr int kMaxProbeCount = 2;  // For each expired gather.
 // An error after this share of the timeout is an expiry: a nested gather ends at 90% of it.
 constexpr double kLateErrorShare = 0.85;
 
+}  // namespace
+
 uint32_t CountRequiredReplies(const GatherRequest& request, uint32_t shard_count) {
   for (const uint32_t count : {request.required_reply_count, request.min_reply_count}) {
     if (count > 0) return std::min(count, shard_count);
   }
   return shard_count;
 }
-
-}  // namespace
 
 Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey key) {
   const double cost =
@@ -97,8 +97,10 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
         shard.response_delay > Scale(request.timeout, kLateErrorShare)) {
       delays.push_back({host, kExpiredDelay});
     } else if (shard.HasResult() || shard.receiver) {
-      const Duration delay = query.age + shard.response_delay + request.callback_delay;
-      delays.push_back({host, delay < request.timeout ? delay : kExpiredDelay, shard.handler_time});
+      const Duration delay =
+          query.age + shard.response_delay - shard.optional_wait + request.callback_delay;
+      delays.push_back({host, delay < request.timeout ? delay : kExpiredDelay,
+                        shard.handler_time - shard.optional_wait});
     } else if (has_failed && age >= request.timeout) {
       if (peers.IsResponsive(host, start_time)) delays.push_back({host, kExpiredDelay});
       // A host whose calls all expire sends nothing, so only a Ping tells it from a dead one.

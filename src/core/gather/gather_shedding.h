@@ -5,6 +5,7 @@
 
 namespace coflow {
 
+uint32_t CountRequiredReplies(const GatherRequest& request, uint32_t shard_count);
 Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey key);
 
 // Returns the cause if the gather is shed. Otherwise it removes the replicas that `query` must not

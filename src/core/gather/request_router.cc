@@ -183,11 +183,14 @@ void RequestRouter::HandleDownloadTimeout(DownloadId id) {
   download.expiry_timer.Set(std::min(deadline, services_.now + kDownloadTimeout));
 }
 
-void RequestRouter::CancelDownload(CoflowKey key, uint16_t shard_index) {
-  const DownloadId id(key, kFirstRequestFlowId + shard_index);
-  const auto found = downloads_.find(id);
-  if (found != downloads_.end() && found->second.request.frame.targets.size() == 1)
-    EraseDownload(id);
+void RequestRouter::CancelDownload(CoflowKey key, CallTarget target) {
+  for (auto next = downloads_.lower_bound({key, 0});
+       next != downloads_.end() && next->first.first == key;) {
+    auto& [id, download] = *next++;
+    TargetList& targets = download.request.frame.targets;
+    targets.erase(std::remove(targets.begin(), targets.end(), target), targets.end());
+    if (targets.empty()) EraseDownload(id);
+  }
 }
 
 void RequestRouter::EraseDownload(DownloadId id) {
@@ -218,6 +221,7 @@ std::optional<RequestRouter::ReceivedRequest> RequestRouter::HandleData(HostId p
   transfer.AcceptData(frame.offset, frame.payload);
   if (!transfer.IsReceived()) return std::nullopt;
   ReceivedRequest request = std::move(download.request);
+  request.deadline = download.group.GetTerms().deadline;
   request.payload = download.receiver.TakeVerifiedMessage();
   request.frame.status = std::min(download.group.GetTerms().status, Status::kDemoted);
   EraseDownload(id);

@@ -34,12 +34,13 @@ struct RequestTimes {
 
 class RequestRouter {
  public:
-  // A RequestFrame whose offered payload has arrived. The frame refers to the other two fields.
+  // A RequestFrame whose offered payload has arrived. The frame refers to the two payloads.
   struct ReceivedRequest {
     HostId peer = kUnknownHost;
     RequestFrame frame;
     PayloadRef service;
     PayloadRef payload;
+    Time deadline = kNever;  // On this host's clock, as of the frame's arrival.
   };
 
   RequestRouter(Ports& ports, MessageSender& sender);
@@ -61,8 +62,8 @@ class RequestRouter {
   [[nodiscard]] uint64_t GetDownloadBytes(uint32_t uid) const {
     return download_bytes_.GetCount(uid);
   }
-  // Frees the payload that is arriving for this call alone.
-  void CancelDownload(CoflowKey key, uint16_t shard_index);
+  // Removes `target` from the arriving requests, and frees those that have no other.
+  void CancelDownload(CoflowKey key, CallTarget target);
   // True if the payload for a call is arriving. A download that has stalled does not count.
   [[nodiscard]] bool IsDownloading(CoflowKey key, uint16_t shard_index) const;
   [[nodiscard]] bool HasDownload(const DataFrame& frame) const {

@@ -61,6 +61,8 @@ struct Shard {
   PortWork reservation;           // At the ingress port, for granted bytes that have not arrived.
   // From the request to its response, less the wait that the workers' plan chose.
   Duration response_delay{};
+  uint64_t failed_checksum = 0;  // Of the last `mixed_reply_count` replies.
+  Duration optional_wait{};      // See ReplyFrame.
   Duration handler_time{};
   std::unique_ptr<MessageReceiver> receiver;
   // These three are only for `coflow explain`.

@@ -1,0 +1,137 @@
+// Feasible gathers are not delayed, refused or shed because of unrelated work.
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+class GatherIsolationTest : public GatherTest {
+ protected:
+  static constexpr uint32_t kOtherUid = kSimulatedUid + 1;
+
+  void StartPublicService(SimulatedClusterOptions options) {
+    options.store_kind = StoreKind::kNone;
+    cluster = std::make_unique<SimulatedCluster>(options);
+    for (HostId host = 0; host < options.host_count; ++host) Serve(host, {.allow_all_users = true});
+    cluster->RunFor(1ms);
+  }
+  // More gathers than the plan of host 0 has slots.
+  void StartLongGathers() {
+    handler = [this](HostId host, const ServiceCall& call) {
+      return Answer{host == 1 ? MakeTestPayload(0, 100'000) : MakeReply(call)};
+    };
+    StartPublicService({.host_count = 3,
+                        .fabric = {.link_mbps = 10},
+                        .node = {.gather = {.max_planned_count = 16}}});
+    for (int index = 0; index < 60; ++index) Launch({.timeout = 59s, .shards = {{1}}});
+    cluster->RunFor(500ms);
+  }
+  // Returns the time until the handler of a new gather runs.
+  Duration MeasureRequestDelay(Duration timeout) {
+    const Time start_time = cluster->GetTime();
+    const auto has_call = std::make_shared<bool>(false);
+    const std::string service = std::to_string(start_time.time_since_epoch().count());
+    cluster->GetHost(2).Submit(ServeRequest{service}, [has_call](const NodeReply& reply) {
+      *has_call |= std::holds_alternative<ServiceCall>(reply);
+    });
+    const Observation& seen = Launch({.service = service, .timeout = timeout, .shards = {{2}}});
+    cluster->RunUntil([&] { return *has_call; }, 1s);
+    cluster->GetHost(0).Stop(seen.request_id);
+    return cluster->GetTime() - start_time;
+  }
+};
+
+TEST_F(GatherIsolationTest, UrgentGatherDoesNotWaitForASlot) {
+  StartLongGathers();
+  for (int count = 0; count < 20; ++count) EXPECT_LT(MeasureRequestDelay(30ms), 10ms);
+}
+
+TEST_F(GatherIsolationTest, OtherUserDoesNotWaitForASlot) {
+  StartLongGathers();
+  for (const HostId host : {0, 2}) cluster->GetHost(host).SetUid(kOtherUid);
+  for (int count = 0; count < 20; ++count) EXPECT_LT(MeasureRequestDelay(60s), 10ms);
+}
+
+TEST_F(GatherIsolationTest, UnsentRepliesLeaveRoomForAnotherUser) {
+  StartPublicService({.host_count = 3, .node = {.memory_quota_bytes = 8 << 20}});
+  reply_size = 260'000;
+  handler = [this](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 100ms}; };
+  for (int count = 0; count < 40; ++count) Launch({.timeout = 30s, .shards = {{1}}});
+  cluster->RunFor(50ms);
+  cluster->GetHost(0).Kill();
+  cluster->RunFor(2s);
+  cluster->GetHost(2).SetUid(kOtherUid);
+  GatherRequest request{.timeout = 2s, .shards = std::vector<ReplicaList>(4, {1})};
+  request.service_owner_uid = kSimulatedUid;
+  ExpectComplete(Launch(request, 2));
+}
+
+// Hosts 1 and 2 are aggregators, which answer when their nested gathers end.
+TEST_F(GatherIsolationTest, DeadOptionalLeafShedsNoRootGather) {
+  Start({.host_count = 6, .fabric = {.link_mbps = 1000}});
+  for (const HostId host_id : {1, 2}) {
+    SimulatedHost& host = cluster->GetHost(host_id);
+    const auto handle_call = [&host](const NodeReply& reply) {
+      const auto* call = std::get_if<ServiceCall>(&reply);
+      if (call == nullptr) return;
+      const Time start_time = host.GetLocalTime();
+      GatherRequest request{.service = kTestService,
+                            .deadline = start_time + 280ms,
+                            .timeout = 280ms,
+                            .shards = {{3}, {4}, {5}},
+                            .requests = {call->payload}};
+      request.required_reply_count = 2;
+      request.parent_call_id = call->call_id;
+      host.Submit(request, [&host, start_time, call_id = call->call_id](const NodeReply& nested) {
+        const auto* progress = std::get_if<GatherProgress>(&nested);
+        if (progress == nullptr || !progress->update || !IsTerminal(progress->update->status))
+          return;
+        const PayloadRef payload = MakeTestPayload(0, 10);
+        host.Submit(AnswerRequest{call_id, start_time, ComputePayloadChecksum(payload), payload,
+                                  host.GetLocalTime()},
+                    nullptr);
+      });
+    };
+    host.Submit(ServeRequest{"aggregate", {.concurrency = 256}}, handle_call);
+  }
+  cluster->RunFor(1ms);
+  for (int count = 0; count < 1500; ++count) {
+    if (count == 500) cluster->GetHost(5).Kill();
+    Launch({.service = "aggregate", .timeout = 300ms, .shards = MakeShards(2)});
+    cluster->RunFor(5ms);
+  }
+  cluster->RunFor(1s);
+  EXPECT_EQ(GetLeadMetrics().gathers_shed, 0);
+  EXPECT_EQ(GetLeadMetrics().gathers_completed, 1500);
+}
+
+TEST_F(GatherIsolationTest, OtherRequestsDoNotDelayTheDeadlineOfALargeOne) {
+  Start({.host_count = 2, .fabric = {.link_mbps = 10}});
+  const Time deadline = cluster->GetHost(1).GetLocalTime() + 1500ms;
+  Observation& seen =
+      Launch({.timeout = 1500ms, .shards = {{1}}, .requests = {MakeTestPayload(0, 1 << 20)}});
+  while (!seen.HasEnded()) {
+    Launch({.timeout = 1s, .shards = {{1}}});
+    cluster->RunFor(20ms);
+  }
+  const auto large = std::ranges::find_if(calls, [](const ReceivedCall& received) {
+    return received.call.payload->GetSize() == 1 << 20;
+  });
+  ASSERT_NE(large, calls.end());
+  EXPECT_LT(large->call.deadline - deadline, 20ms);
+}
+
+TEST_F(GatherIsolationTest, CancelledRequestsForSeveralShardsFreeTheQuota) {
+  Start({.host_count = 2, .fabric = {.link_mbps = 1000}, .node = {.memory_quota_bytes = 8 << 20}});
+  const GatherRequest request{
+      .timeout = 60s, .shards = {{1}, {1}}, .requests = {MakeTestPayload(0, 1 << 20)}};
+  for (int count = 0; count < 20; ++count) {
+    const Observation& seen = Launch(request);
+    cluster->RunFor(2ms);
+    cluster->GetHost(0).Stop(seen.request_id);
+    cluster->RunFor(2ms);
+  }
+  ExpectComplete(Launch(request));
+}
+
+}  // namespace
+}  // namespace coflow
