@@ -767,7 +767,8 @@ void WitnessGroup::HandleTick() {
       if (link.silent_tick_count >= WitnessTicks::kLoss && link.HasSession())
         link.Open(link.needs_session);  // Frees its queue.
       if (needs_heartbeat && IsLost(link)) link.RepeatRequests();
-      if (is_ready && table_.GetFacts().empty() && IsLost(link)) link.StopRetries();
+      const bool is_idle = is_ready && table_.GetFacts().empty() && IsLost(link);
+      is_idle ? link.StopRetries() : link.ResumeRetries();
     } else if (needs_heartbeat) {
       link.HasSession() ? link.stream.AppendChange({}) : link.RequestState();
       // A reload of the witness's cluster file can clear may_erase_facts.

@@ -72,6 +72,11 @@ void WitnessLink::StopRetries() {
   scan_retry_.Stop();
 }
 
+void WitnessLink::ResumeRetries() {
+  if (needs_state_ && !open_retry_.IsRunning()) RequestState();
+  if (state == WitnessState::kScanning && !scan_retry_.IsRunning()) RequestPage();
+}
+
 void WitnessLink::AwaitResponse(Retry& retry, Duration sync_time) {
   const NodeServices& services = coordination_.services;
   retry.AwaitAnswer(host, coordination_.transmitter.GetRtt().GetRetransmissionTimeout() + sync_time,

@@ -56,6 +56,7 @@ class WitnessLink {
   // Sends the requests that have no response, and restarts their backoff.
   void RepeatRequests();
   void StopRetries();
+  void ResumeRetries();
   void MarkFillIndex() { fill_index_ = stream.GetEndIndex(); }
 
   // `frame` must have this link's request id and the current ballot. Returns true if it starts a
