@@ -17,7 +17,7 @@ success for that of its sealed, shorter list.
 count of each target with the success, and sends it. The target records the count, and a `Read` of a shorter manifest fails with
 `data_loss`. Its flows stay readable by id.
 
-A target that gets the success from the witnesses of a silent lead gets no count. That case belongs to K1.
+The witnesses of a silent lead send the count too.
 
 **Cost.** One number for each move in the lead's fact.
 

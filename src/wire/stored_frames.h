@@ -222,10 +222,11 @@ struct LeadFactFrame {
   FactVersion version;
   Outcome outcome;            // With the moves.
   bool is_from_lead = false;  // The source has synced this version in a session of the lead.
+  uint32_t flow_count = 0;    // See GetTargetFlowCount.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(lead, Fixed64{key}, witnesses, watermark, version, outcome, is_from_lead);
+    codec(lead, Fixed64{key}, witnesses, watermark, version, outcome, is_from_lead, flow_count);
   }
 };
 

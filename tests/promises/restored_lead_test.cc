@@ -104,8 +104,8 @@ TEST_F(RestoredLeadTest, NewReceiverIsNotToldThatItReceivesNothing) {
 
 // Host 5 and its witnesses return to disks on which it has sealed its list from before the move.
 TEST_F(RestoredLeadTest, NewReceiverDoesNotDeliverItsEarlierListAsComplete) {
-  for (const bool restarts_lead : {false, true}) {
-    SCOPED_TRACE(restarts_lead);
+  for (const std::string_view lead_fault : {"none", "restart", "crash"}) {
+    SCOPED_TRACE(lead_fault);
     OpenAndBackUp();
     Send(coflow, coflow.flows[1], kFlowBytes);
     cluster->RunFor(1s);
@@ -116,7 +116,8 @@ TEST_F(RestoredLeadTest, NewReceiverDoesNotDeliverItsEarlierListAsComplete) {
     ASSERT_EQ(GetError(Send(coflow, {0, 5, 6}, kFlowBytes)), std::nullopt);
     ASSERT_EQ(ReadVerified(coflow, 5, kFlowBytes).size(), 2);
     cluster->RunFor(1s);
-    if (restarts_lead) Restart(0);
+    if (lead_fault == "restart") Restart(0);
+    if (lead_fault == "crash") GetHost(0).Kill();
     RestoreBackups();
     cluster->RunFor(3s);
     EXPECT_EQ(GetError(GetHost(5).Submit(ReadRequest{coflow.spec})), ErrorCode::kDataLoss);

@@ -198,7 +198,10 @@ void OutcomeSearch::HandleResponse(HostId peer, const LeadFactFrame& frame) {
   });
   if (!is_final && (!has_all_responses || AwaitsDeputy(search))) return;
   Holding* holding = inventory_.FindHolding(frame.key);
-  if (is_final && IsEligible(holding)) inventory_.RecordOutcome(*holding, success->outcome);
+  if (is_final && IsEligible(holding)) {
+    inventory_.RecordAssignment(*holding, success->flow_count);
+    inventory_.RecordOutcome(*holding, success->outcome);
+  }
   if (success == nullptr) {
     for (const HostId host : search.checking_hosts)
       transmitter_.Post(host, OutcomeCheckFrame{frame.lead, frame.key, /*is_ack=*/true});

@@ -274,6 +274,7 @@ void Witness::HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
     response.version = entry->second.version;
     response.outcome = fact->outcome;
     response.outcome.Merge(DescribeMoves(fact->moves));
+    response.flow_count = GetTargetFlowCount(fact->moves, fact->target_flow_counts, peer);
     response.is_from_lead =
         response.version.epoch == watermark.epoch && response.version <= watermark;
   }
