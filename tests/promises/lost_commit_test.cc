@@ -59,6 +59,30 @@ TEST_F(LostCommitTest, UnfilledWitnessAndOneLostDiskDoNotEndARunningCoflow) {
   }
 }
 
+TEST_F(LostCommitTest, OwnerThatRestartsAfterItsCatchUpKeepsAnErasedRelease) {
+  for (const bool loses_disk : {false, true}) {
+    SCOPED_TRACE(loses_disk);
+    StartCluster(2);
+    StoreCoflow();  // Otherwise the erased_version of the set would cover the release.
+    const uint64_t fact_count = GetHost(0).GetMetrics().own_facts;
+    const Coflow coflow = Launch(1, {.timeout = 900ms, .flows = {{0, 0, 1}}}, kFlowBytes);
+    ExpectOnTime(coflow);
+    cluster->RunFor(2s);
+    const Snapshots snapshots = TakeSnapshots({1});
+    ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+    if (!loses_disk) GetHost(0).Kill();
+    cluster->RunFor(70s);
+    Restart(0, loses_disk);
+    cluster->RunFor(2s);
+    ASSERT_EQ(GetHost(0).GetMetrics().catching_up, 0U);
+    ASSERT_LE(GetHost(0).GetMetrics().own_facts, fact_count);
+    GetHost(0).Kill();
+    RestoreSnapshots(snapshots);
+    StartHosts({0});
+    EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+  }
+}
+
 TEST_F(LostCommitTest, WitnessThatReturnsAfterTheCatchUpRestoresARelease) {
   for (const bool is_partial : {false, true}) {
     for (const Duration outage : {3s, 20s}) {

@@ -101,16 +101,18 @@ void FactLog::EraseFacts(CoflowKey key, FactKind kind) {
   if (!IsCaughtUp()) {
     deferred_erasures_.emplace(key, kind);
   } else if (facts.lower_bound({key, kind, 0}) != facts.lower_bound(id)) {
+    // The stored watermark lags by seconds, which can exceed retry_period.
+    const auto fact = facts.find({key, kind, 0});
+    const Store& store = log_.GetStore();
+    if (fact != facts.end() && fact->second.log_sequence <= store.GetDurableSequence() &&
+        !store.GetWriteError()) {
+      table_.StoreWatermark(fact->second.version);
+    }
     ApplyChange(id, nullptr);
   }
 }
 
 void FactLog::ApplyDeferredErasures() {
-  FactVersion watermark;
-  for (const auto& [key, kind] : deferred_erasures_)
-    watermark = std::max(watermark, table_.GetCurrentValue({key, kind, 0}).version);
-  // These facts have expired, so on a working disk every change up to them is durable.
-  if (!log_.GetStore().GetWriteError()) table_.StoreWatermark(watermark);
   for (const auto& [key, kind] : std::exchange(deferred_erasures_, {})) EraseFacts(key, kind);
 }
 
@@ -308,6 +310,17 @@ void FactLog::AdvanceCatchUp() {
   const Store& store = log_.GetStore();
   if (committed_sequence_ < rewritten_sequence_ ||
       (store.GetDurableSequence() < rewritten_log_sequence_ && !store.GetWriteError())) {
+    return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
+  }
+  // Only this watermark keeps the next incarnation from adopting an erased fact from an old disk.
+  const FactVersion watermark{group_.GetEpoch(), rewritten_sequence_};
+  const bool has_earlier_facts = (has_history_ || table_.GetWatermark() != FactVersion{}) &&
+                                 NeedsHeartbeats(table_, group_.GetWitnessSet());
+  if (has_earlier_facts && table_.GetWatermark() < watermark && !store.GetWriteError()) {
+    table_.AdvanceWatermark(watermark);
+    table_.StoreWatermark(watermark);
+    rewritten_log_sequence_ = store.GetAppendedSequence();
+    log_.WaitUntilDurable(0s, [this] { HandleProgress(); });
     return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
   }
   SetState(state_, CatchUpState::kCaughtUp);
