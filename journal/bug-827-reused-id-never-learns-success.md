@@ -18,3 +18,4 @@ if the deputy confirms it (K702). A drain does not wait for it, and leaves the s
 
 **Tests.** `DrainedReceiverTest.NewHostWithTheIdOfARemovedReceiverLearnsTheSuccess`, which failed without the fix. Script:
 `history/reused_id_never_learns_success`.
+`OutcomeTest.NewHostWithTheIdOfAMovedReceiverLearnsOfTheMove` shows that a move is not forgotten either.

@@ -130,6 +130,44 @@ TEST_F(OutcomeTest, PartialReleaseSurvivesDiskLossesWhileTheManifestIsRewritten)
   EXPECT_EQ(ReadVerified(coflow, 4, kFlowSize), unreleased_ids);
 }
 
+TEST_F(OutcomeTest, StatusOfASilentLeadDoesNotReturnToANonFinalMiss) {
+  StartCoflow({.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}}}, 0);
+  const Log watch = GetHost(6).Submit(WatchRequest{coflow.spec});
+  cluster->RunFor(3s);
+  ExpectSendResults(std::nullopt);
+  ASSERT_TRUE(Finish(watch).GetLast<StatusUpdate>()->finished_late);
+  DropDatagrams(0, 6);
+  // The Read keeps a view until the lead counts as silent.
+  GetHost(6).Submit(ReadRequest{coflow.spec});
+  cluster->RunFor(3s);
+  EXPECT_EQ(GetError(GetHost(6).Submit(StatusRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+  HealNetwork();
+  const Log status = GetHost(6).Submit(StatusRequest{coflow.spec});
+  ASSERT_EQ(GetError(status), std::nullopt);
+  EXPECT_TRUE(status->GetLast<StatusUpdate>()->finished_late);
+}
+
+TEST_F(OutcomeTest, NewHostWithTheIdOfAMovedReceiverLearnsOfTheMove) {
+  for (const bool restarts_lead : {false, true}) {
+    Start({.host_count = 8});
+    StartCoflow({.timeout = 20s, .flows = {{0, 4, 1}, {1, 5, 1}}}, 1);
+    GetHost(4).Kill();
+    GetHost(4).GetFileSystem().Wipe();
+    ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 6})), std::nullopt);
+    coflow.flows[0].receiver = 6;
+    ExpectSendResults(std::nullopt);
+    cluster->SetMembers({4}, false);
+    cluster->RunFor(200s);
+    if (restarts_lead) Restart(0);
+    cluster->RunFor(200s);
+    cluster->SetMembers({4}, true);
+    ASSERT_TRUE(GetHost(4).Start());
+    EXPECT_EQ(GetReadError(4, /*allow_unknown_status=*/true), ErrorCode::kNotFound);
+    cluster->RunFor(10s);
+    EXPECT_EQ(GetHost(4).GetMetrics().stored_bytes, 0U);
+  }
+}
+
 TEST_F(OutcomeTest, ReleaseOfAFlowThatCanStillArriveFailsUntilTheEnd) {
   StartCoflow({.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}, {1, 4, 1}}}, 1);
   DropDatagrams(0, 4);

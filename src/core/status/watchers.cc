@@ -150,10 +150,10 @@ bool Watchers::AnswerRequest(RequestHandle handle, const Watcher& watcher) {
   const CoflowView& view = *watcher.view;
   const Outcome outcome = view.GetOutcome();
   NodeReply reply;
-  // A missed coflow with finish_late still runs, so its status does not confirm a cancellation.
-  if (outcome.is_unknown && (!outcome.HasEnded() || watcher.kind == Kind::kCancel)) {
+  // Even a known miss is then no answer: with finish_late, the coflow may still run or have ended.
+  if (outcome.is_unknown) {
     reply = facts_.ExplainError(MakeUnknownOutcomeError(view.spec));
-  } else if ((outcome.is_unknown || outcome.IsFinal(view.spec) ||
+  } else if ((outcome.IsFinal(view.spec) ||
               (watcher.kind == Kind::kStatus && view.GetResponseTime() >= watcher.start_time)) &&
              !DeferUpdate(view)) {
     reply = MakeUpdate(view);
