@@ -199,9 +199,13 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   const bool is_local = local_node_ && IsGatherMessage(request);
   const bool has_writer = !is_local && TryAcquireWriter();
   // The session must see a StopRequest or a RetireRequest, and decides whether the node needs it.
-  const bool is_direct = (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
-                         !std::holds_alternative<StopRequest>(request) &&
-                         !std::holds_alternative<RetireRequest>(request);
+  // It also decides whether a Release waits for a Read.
+  if (std::holds_alternative<ReadRequest>(request)) ++unfinished_read_count_;
+  const bool is_direct =
+      (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
+      !std::holds_alternative<StopRequest>(request) &&
+      !std::holds_alternative<RetireRequest>(request) &&
+      (!std::holds_alternative<ReleaseRequest>(request) || unfinished_read_count_ == 0);
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
   if (is_direct && has_writer) WriteRequest(request_id, request);
   if (is_direct && is_local) {
@@ -330,7 +334,7 @@ void DaemonConnection::AcceptSubmissions() {
 }
 
 void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& request) {
-  // A Read whose reply has arrived is not repeated: a later Release may have freed its flows.
+  // A Read whose reply has arrived is not repeated.
   if (was_submission_sent_ || reads_.contains(request_id) || verifying_ids_.contains(request_id))
     return;
   const bool is_gather_message = IsGatherMessage(request);
@@ -592,6 +596,8 @@ void DaemonConnection::RunNextHandler() {
     const StandbyNotifier::HandlerScope scope(dispatcher_->GetNotifier(), this);
     Delivery delivery = std::move(deliveries_[next_delivery_index_++]);
     finished_request = std::move(delivery.finished_request);
+    if (finished_request && std::holds_alternative<ReadRequest>(*finished_request))
+      --unfinished_read_count_;
     if (std::holds_alternative<GatherProgress>(delivery.reply)) batch_handler_ = &delivery.handler;
     const std::optional<Time> report_time = FindReportTime(delivery.reply);
     delivery.handler(std::move(delivery.reply));

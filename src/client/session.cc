@@ -12,6 +12,8 @@ using std::chrono::milliseconds;
 
 // A timeout that is short compared with the stalls of every CPU gets at_risk almost at once.
 constexpr Duration kMinStallGuardLimit = milliseconds(10);
+// The node may still count a failed Read as unfinished, so its repetition needs another id.
+constexpr uint64_t kRepetitionFlag = uint64_t{1} << 62;
 
 // Admitted and demoted are alternatives, as are complete and missed.
 int GetStage(Status status) {
@@ -99,11 +101,16 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
     }
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
+  if (const auto* read = std::get_if<ReadRequest>(&entry.request))
+    release_queue_.AddRead(read->spec, request_id);
+  if (const auto* release = std::get_if<ReleaseRequest>(&entry.request))
+    entry.is_deferred = release_queue_.DeferRelease(release->spec, request_id);
 
   if (!is_connected_) {
     StartReconnectTimer(now, request_id, entry);
     return;
   }
+  if (entry.is_deferred) return;
   if (entry.watch && is_lead) {
     StartGuardTimer(request_id, entry);
   } else if (is_lead_host) {
@@ -123,6 +130,7 @@ void ClientSession::HandleConnect(Time /*now*/) {
   for (const uint64_t request_id : ListRequestIds()) {
     Entry& entry = requests_.at(request_id);
     entry.timeout = kNever;
+    if (entry.is_deferred) continue;
     entry.was_sent = true;
     transport_.SendRequest(request_id, entry.request);
   }
@@ -159,8 +167,6 @@ void ClientSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) 
 
 // Often only the client sees that a stored flow is damaged. The repetition makes the node look.
 bool ClientSession::RepeatFailedRead(Time now, RequestMap::iterator position) {
-  // The node may still count the first request as unfinished, so the second needs another id.
-  constexpr uint64_t kRepetitionFlag = uint64_t{1} << 62;
   auto* read = std::get_if<ReadRequest>(&position->second.request);
   if (read == nullptr || std::exchange(read->verify_storage, true)) return false;
   const uint64_t request_id = position->first | kRepetitionFlag;
@@ -216,6 +222,7 @@ void ClientSession::HandleUpdate(Time now, RequestMap::iterator position, Status
 }
 
 void ClientSession::FailRequests(const Error& error) {
+  release_queue_ = {};
   for (const uint64_t request_id : ListRequestIds()) Finish(requests_.find(request_id), error);
   gathers_.FailRequests(error);
 }
@@ -270,8 +277,24 @@ void ClientSession::RaiseAtRisk(Entry& entry) {
 void ClientSession::Finish(RequestMap::iterator position, NodeReply reply) {
   auto& [request_id, entry] = *position;
   SetTimer(request_id, entry, kNever);
+  SendDeferredReleases(request_id & ~kRepetitionFlag, entry.request);
   deliveries_.push_back({std::move(entry.handler), std::move(reply), std::move(entry.request)});
   requests_.erase(position);
+}
+
+void ClientSession::SendDeferredReleases(uint64_t finished_id,
+                                         const ClientRequest& finished_request) {
+  if (!std::holds_alternative<ReadRequest>(finished_request) &&
+      !std::holds_alternative<ReleaseRequest>(finished_request)) {
+    return;
+  }
+  const CoflowSpec& spec = *FindSpec(finished_request);
+  for (const uint64_t request_id : release_queue_.RemoveRequest(spec, finished_id)) {
+    Entry& release = requests_.at(request_id);
+    release.is_deferred = false;
+    release.was_sent = is_connected_;
+    if (is_connected_) transport_.SendRequest(request_id, release.request);
+  }
 }
 
 void ClientSession::StartReconnectTimer(Time now, uint64_t request_id, Entry& entry) {

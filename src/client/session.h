@@ -10,6 +10,7 @@
 
 #include "client/delivery.h"
 #include "client/gather_session.h"
+#include "client/release_queue.h"
 
 namespace coflow {
 
@@ -63,7 +64,7 @@ class ClientSession {
   void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }
   // See LeadIdentity::clock_offset.
   void SetNodeClockOffset(Duration offset) { node_clock_offset_ = offset; }
-  // Sends every unfinished request, in the order of Submit.
+  // Sends every unfinished request but the deferred Releases, in the order of Submit.
   void HandleConnect(Time now);
   // Raises `at_risk` for every watcher that has had no notice, and ends every gather that cannot
   // wait for a planned restart.
@@ -107,6 +108,7 @@ class ClientSession {
     Time latest_deadline;  // An upper bound.
     Time timeout = kNever;
     bool was_sent = false;
+    bool is_deferred = false;  // It is in release_queue_.
     std::optional<WatchState> watch;
   };
   using RequestMap = absl::flat_hash_map<uint64_t, Entry>;
@@ -115,6 +117,7 @@ class ClientSession {
   bool RepeatFailedRead(Time now, RequestMap::iterator position);
   void RaiseAtRisk(Entry& entry);
   void Finish(RequestMap::iterator position, NodeReply reply);
+  void SendDeferredReleases(uint64_t finished_id, const ClientRequest& finished_request);
   void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);
   void StartGuardTimer(uint64_t request_id, Entry& entry);
   void SetTimer(uint64_t request_id, Entry& entry, Time timeout);
@@ -128,6 +131,7 @@ class ClientSession {
   uint64_t next_request_id_ = 1;
   TimerLateness timer_lateness_;
   RequestMap requests_;
+  ReleaseQueue release_queue_;
   // While connected, the at_risk timers; otherwise the reconnect timers.
   absl::btree_set<std::pair<Time, uint64_t>> timers_;
   std::vector<Delivery> deliveries_;

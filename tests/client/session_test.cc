@@ -73,6 +73,39 @@ TEST_F(SessionTest, RepeatsOnlyUnfinishedRequestsInOrder) {
   EXPECT_EQ(session_.GetNextTimeout(), kNever);
 }
 
+TEST_F(SessionTest, ReleaseWaitsForEveryRepetitionOfAnEarlierRead) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const uint64_t read_id = Submit(ReadRequest{spec});
+  const uint64_t release_id = Submit(ReleaseRequest{spec});
+  const uint64_t later_read_id = Submit(ReadRequest{spec});
+  const uint64_t other_release_id = Submit(ReleaseRequest{MakeSpec(kOtherHost)});
+  const auto take_sent_ids = [&] { return std::exchange(transport_.sent_ids, {}); };
+  EXPECT_THAT(take_sent_ids(), ElementsAre(read_id, later_read_id, other_release_id));
+  session_.HandleDisconnect(kStart);
+  session_.HandleConnect(kStart);
+  EXPECT_THAT(take_sent_ids(), ElementsAre(read_id, later_read_id, other_release_id));
+  session_.HandleReply(kStart, read_id, Error{ErrorCode::kDataLoss, "wrong checksum"});
+  const std::vector<uint64_t> repeated_ids = take_sent_ids();
+  ASSERT_THAT(repeated_ids, ElementsAre(testing::Ne(release_id)));
+  session_.HandleReply(kStart, repeated_ids[0], FlowData{});
+  EXPECT_THAT(take_sent_ids(), ElementsAre(release_id));
+}
+
+TEST_F(SessionTest, DeferredReleaseThatHasFailedIsNeverSent) {
+  const CoflowSpec spec = MakeSpec(kLocalHost, 60s);
+  const uint64_t first_read_id = Submit(ReadRequest{spec});
+  Submit(ReleaseRequest{spec});
+  session_.HandleDisconnect(kStart);
+  session_.Poll(kStart + 31s);
+  session_.HandleConnect(kStart + 31s);
+  session_.HandleReply(kStart + 31s, first_read_id, FlowData{});
+  const uint64_t second_read_id = Submit(ReadRequest{spec});
+  Submit(ReleaseRequest{spec});
+  session_.FailRequests({ErrorCode::kUnavailable, "the client was destroyed"});
+  EXPECT_THAT(TakeReplies(), ElementsAre("unavailable", "done", "unavailable", "unavailable"));
+  EXPECT_THAT(transport_.sent_ids, ElementsAre(first_read_id, first_read_id, second_read_id));
+}
+
 TEST_F(SessionTest, DropsRepeatedAndBackwardUpdates) {
   const uint64_t id = Submit(WatchRequest{MakeSpec(kLocalHost)});
   for (const Status status :

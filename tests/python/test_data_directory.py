@@ -1,5 +1,6 @@
 """A data directory that is another host's, is changed from outside, or is on a failing disk."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -230,6 +231,18 @@ def test_read_recovers_a_damaged_blob(cluster, lead, senders, damage_file):
     spec = store_flow(lead, senders[0], BLOB_DATA)
     damage_file(*cluster.get_data_directory(0).glob("blob-*"))
     assert lead.read(spec).flows[0] == BLOB_DATA
+
+
+def test_release_waits_for_the_recovery_of_an_earlier_read(cluster, lead, senders):
+    async def read_and_release():
+        async with await coflow.AsyncClient.connect(cluster.get_socket_path(0)) as client:
+            return await asyncio.gather(client.read(spec), client.release(spec))
+
+    spec = store_flow(lead, senders[0], BLOB_DATA)
+    flip_byte(*cluster.get_data_directory(0).glob("blob-*"))
+    assert asyncio.run(read_and_release())[0].flows[0] == BLOB_DATA
+    with pytest.raises(coflow.NotFoundError):
+        lead.read(spec)
 
 
 def test_read_recovers_a_damaged_flow_in_the_log(cluster, lead, senders):
