@@ -17,5 +17,5 @@ released.
 
 **Cost**: They are not computed again until the client drops the futures and repeats the query.
 
-**Tests**: `test_result_that_is_lost_behind_a_failed_barrier_gets_its_error`. The script is
+**Tests**: `test_result_that_is_lost_beside_a_failed_query_runs_or_fails`. The script is
 `tests/reproductions/connectors/dask_failed_query_leaves_futures_lost.py`.

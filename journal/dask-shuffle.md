@@ -154,3 +154,11 @@ tasks do end at 3.7 s, against 8 to 9 s. But the bytes then take longer:
 The group-by itself takes 55 s of task time, or 3.5 s on 16 workers, and reading takes 2.6 s more. With the
 sends that is 9.8 s even if the transfer is free, and the target is 10 s. Reaching it needs a disk for each
 host and a cheaper read. Compression was not tried, because these values are random.
+
+## Graphs that are optimized separately
+
+Two calls of `to_delayed` on one frame give the same keys, and so one shuffle. If the frames differ, as by a selection of
+columns, Dask fuses the input into each graph under other keys, and computes it twice. With a random key, a query of half of
+each graph's partitions then lacked a quarter of 6,000 rows with P2P and with `"tasks"`. So did one of two complementary
+filters without any shuffle. The two computations precede the shuffle, and nothing in the graphs shows that they were one, so
+the connector treats them as separate queries.

@@ -1,6 +1,9 @@
 """coflow.dask on real daemons and `distributed` worker processes. `make test-dask` runs it."""
 
+import asyncio
+import contextlib
 import hashlib
+import itertools
 import json
 import os
 import pathlib
@@ -11,6 +14,7 @@ import subprocess
 import sys
 import time
 import tracemalloc
+import types
 
 import dask
 import dask.bag
@@ -751,20 +755,23 @@ def test_later_query_does_not_clear_a_data_loss(dask_client):
     persisted = frame.persist()
     consume_first_partition(dask_client, persisted)
     outputs = distributed.futures_of(persisted)
+    expected = dask_client.gather({output.key: output for output in outputs})
     kill_holder(dask_client, outputs[0])
     wait_until(lambda: outputs[0].status == "error")
-    # Dask discards each surviving output that a graph uses, and then runs the barrier again.
     holders = dask_client.who_has(outputs)
     survivor = next(output for output in outputs if holders[output.key])
-    future = dask_client.submit(len, survivor)
-    distributed.wait(future, timeout=120)
+    future = dask_client.submit(pandas.DataFrame.copy, survivor)
+    pandas.testing.assert_frame_equal(future.result(timeout=120), expected[survivor.key])
 
     def is_idle(dask_scheduler):
         states = {task.state for task in dask_scheduler.tasks.values()}
         return states <= {"memory", "released", "erred"}
 
     wait_until(lambda: dask_client.run_on_scheduler(is_idle))
-    assert not dask_client.who_has([survivor])[survivor.key]
+    pandas.testing.assert_frame_equal(survivor.result(timeout=120), expected[survivor.key])
+    with pytest.raises(coflow.DataLossError):
+        list_rows(dask_client, persisted)
+    assert isinstance(outputs[0].exception(timeout=120), coflow.DataLossError)
     assert_query_succeeds_after_cancel(dask_client, [future, *outputs], frame)
 
 
@@ -810,10 +817,116 @@ def test_query_that_includes_earlier_results(dask_client, is_deterministic, earl
     else:
         with pytest.raises(coflow.DataLossError, match="earlier query"):
             dask.compute(*outputs)
-    if earlier_query_count == 1:
-        wait_until(lambda: dask_client.run_on_scheduler(count_tasks) == task_count)
-        assert_partitions_equal(dask_client.submit(list, futures).result(timeout=120), expected)
+    wait_until(lambda: dask_client.run_on_scheduler(count_tasks) == task_count)
+    assert_partitions_equal(dask_client.submit(list, futures).result(timeout=120), expected)
     assert_query_succeeds_after_cancel(dask_client, futures, frame)
+
+
+def shuffle_file_input(path):
+    """Creates `path`, and returns a shuffle by random keys whose input fails without that file."""
+
+    def read_input(partition):
+        path.stat()
+        return partition
+
+    path.touch()
+    frame = create_randomly_keyed_frame().map_partitions(read_input)
+    return frame.shuffle("key", shuffle_method="coflow")
+
+
+@pytest.mark.parametrize("error_class", [coflow.DataLossError, FileNotFoundError])
+def test_failed_query_leaves_earlier_results_usable(dask_client, cluster_directory, error_class):
+    frame = shuffle_file_input(cluster_directory / "input")
+    futures = dask_client.compute(frame.to_delayed()[:3])
+    expected = dask_client.gather(futures)
+    if error_class is FileNotFoundError:
+        (cluster_directory / "input").unlink()
+    failed = distributed.futures_of(frame.persist())
+    assert isinstance(failed[-1].exception(timeout=120), error_class)
+    copies = dask_client.map(pandas.DataFrame.copy, futures)
+    distributed.wait(copies, timeout=60)
+    assert_partitions_equal(dask_client.gather(copies + futures), expected * 2)
+    (cluster_directory / "input").touch()
+    if error_class is coflow.DataLossError:  # A query that reuses nothing is unaffected.
+        other_frame = frame.partitions[list(reversed(range(INPUT_COUNT)))]
+        assert list_rows(dask_client, other_frame) == list(range(ROW_COUNT))
+    assert_query_succeeds_after_cancel(dask_client, copies + failed, frame)
+
+
+@pytest.mark.parametrize("is_deterministic", [False, True])
+def test_query_of_only_finished_results(dask_client, is_deterministic):
+    frame = create_dask_frame() if is_deterministic else create_randomly_keyed_frame()
+    frame = frame.shuffle("key", shuffle_method="coflow")
+    outputs, futures = frame.to_delayed(), []
+    for query in (outputs[:3], outputs[3:]):
+        futures += dask_client.compute(query)
+        expected = dask_client.gather(futures)
+    with distributed.Client(dask_client.scheduler.address, set_as_default=False) as other_client:
+        for client, is_persisted in itertools.product([dask_client, other_client], [False, True]):
+            error_scope = pytest.raises(coflow.DataLossError, match="earlier query")
+            with contextlib.nullcontext() if is_deterministic else error_scope:
+                query = client.persist(frame.optimize()).to_delayed() if is_persisted else outputs
+                assert_partitions_equal(client.compute(query, sync=True), expected)
+    assert_partitions_equal(dask.compute(*outputs[:3]) + dask.compute(*outputs[3:]), expected)
+    assert_query_succeeds_after_cancel(dask_client, futures, frame)
+
+
+@pytest.mark.parametrize("shares_event_loop", [False, True])
+def test_asynchronous_query_of_only_finished_results(dask_client, shares_event_loop):
+    async def run_queries():
+        address = dask_client.scheduler.address
+        async with distributed.Client(address, asynchronous=True, set_as_default=False) as client:
+            futures = []
+            for query in (outputs[:3], outputs[3:], outputs[:3]):
+                futures += client.compute(query)
+                await client.gather(futures)
+            with pytest.raises(coflow.DataLossError, match="earlier query"):
+                client.compute(outputs)
+
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    if shares_event_loop:
+        dask_client.cluster.sync(run_queries)
+    else:
+        asyncio.run(run_queries())
+
+
+def create_failing_query(frame, directory):
+    """The last of its tasks fails in a dependency, until `directory` has a file named "resume"."""
+
+    def copy_rows(rows, index):
+        if index == INPUT_COUNT - 1:
+            (directory / "resume").stat()
+        return rows.copy()
+
+    return [
+        dask.delayed(copy_rows)(output, index).row
+        for index, output in enumerate(frame.to_delayed())
+    ]
+
+
+def test_retry_completes_a_query_from_one_computation(dask_client, cluster_directory):
+    frame = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow")
+    futures = dask_client.compute(create_failing_query(frame, cluster_directory))
+    distributed.wait(futures, timeout=120)
+    (cluster_directory / "resume").touch()
+    dask_client.retry(futures[-1])
+    rows = dask_client.submit(pandas.concat, futures).result(timeout=120)
+    assert sorted(rows) == list(range(ROW_COUNT))
+
+
+def test_retry_does_not_use_the_rows_of_a_later_query(dask_client, cluster_directory):
+    frame = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow")
+    futures = dask_client.compute(create_failing_query(frame, cluster_directory))
+    distributed.wait(futures, timeout=120)
+    later_futures = distributed.futures_of(frame.persist())
+    distributed.wait(later_futures, timeout=120)
+    (cluster_directory / "resume").touch()
+    with pytest.raises(coflow.DataLossError, match="earlier query"):
+        dask_client.retry(futures[-1])
+    assert [future.status for future in futures] == ["finished"] * (INPUT_COUNT - 1) + ["error"]
+    for future in futures + later_futures:
+        future.release()
+    assert_query_succeeds_after_cancel(dask_client, [], frame)
 
 
 def test_kept_aggregate_does_not_hide_a_consumed_output(dask_client):
@@ -968,6 +1081,36 @@ def test_disk_that_fills_during_the_transfer_fails_the_computation(
     assert isinstance(future.exception(timeout=120), coflow.CoflowError)
 
 
+def test_disk_that_stays_stalled_fails_the_computation_after_its_timeout(
+    dask_client, cluster_directory
+):
+    def stall_disk():
+        """While the file "resume" is missing, no flow arrives and the daemon reports a stall."""
+        monitor = coflow.dask._daemon_monitor
+        send_file, wait_for_reply = coflow.Client.send_file, monitor.wait_for_reply
+
+        def send_or_wait(*arguments, **options):
+            if (cluster_directory / "resume").exists():
+                return send_file(*arguments, **options)
+            return types.SimpleNamespace(is_done=lambda: False)
+
+        def check_storage(operation):
+            wait_for_reply(operation)
+            if not (cluster_directory / "resume").exists():
+                raise coflow.ResourceExhaustedError("a write has not finished: the disk is stalled")
+
+        coflow.Client.send_file, monitor.wait_for_reply = send_or_wait, check_storage
+
+    dask_client.run(shorten_timeouts)
+    dask_client.run(stall_disk)
+    with coflow.dask.configure_shuffles(timeout=3):
+        future = dask_client.compute(create_dask_frame().shuffle("key"))
+        assert "the disk is stalled" in str(future.exception(timeout=120))
+        (cluster_directory / "resume").touch()
+        future = dask_client.compute(create_dask_frame(2).shuffle("key"))
+        assert_eq(future.result(timeout=120), create_frame(2))
+
+
 def compute_digest(directory, values):
     frame = pandas.DataFrame({"value": values, "output": 0})
     return Spool(directory, 1).add_split(0, *split_frame(frame, "output", [0], [range(1)]))[2]
@@ -1078,6 +1221,20 @@ def test_every_output_has_the_order_of_the_inputs_categories(dask_client):
                 assert rows.level.tolist() == rows.index.tolist() == sum(category_lists[key:], [])
 
 
+def test_ordered_categories_of_an_index_level_are_united(dask_client):
+    def create_partition(index):
+        sizes = pandas.Categorical([index, index + 1] * 8, ordered=True)
+        frame = pandas.DataFrame({"key": range(16), "input": index, "size": sizes})
+        return frame.set_index(["input", "size"])
+
+    frame = dask.dataframe.from_map(create_partition, range(3))
+    partitions = compute_partitions(frame.shuffle("key", shuffle_method="coflow"))
+    for partition in partitions:
+        assert partition.index.dtypes["size"] == pandas.CategoricalDtype(range(4), ordered=True)
+    rows = pandas.concat(partition.reset_index() for partition in partitions)
+    assert len(rows) == 48 and rows["size"].tolist() == (rows.input + rows.key % 2).tolist()
+
+
 def test_categories_without_one_order_are_rejected(dask_client):
     with pytest.raises(TypeError, match="contradict"):
         shuffle_ordered_categories([["low", "high"], ["high", "low"]])
@@ -1109,18 +1266,29 @@ def test_head_and_tail_of_a_sort_span_partitions_beside_other_results(dask_clien
 
 
 @pytest.mark.parametrize("is_consumed", [False, True])
-def test_result_that_is_lost_behind_a_failed_barrier_gets_its_error(dask_client, is_consumed):
-    frame = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow")
+@pytest.mark.parametrize("has_failed_input", [False, True])
+def test_result_that_is_lost_beside_a_failed_query_runs_or_fails(
+    dask_client, cluster_directory, is_consumed, has_failed_input
+):
+    frame = shuffle_file_input(cluster_directory / "input")
     outputs = frame.to_delayed()
     if is_consumed:
-        outputs = list(map(dask.delayed(len), outputs))
+        outputs = list(map(dask.delayed(pandas.DataFrame.copy), outputs))
     futures = dask_client.compute(outputs[:3])
     distributed.wait(futures, timeout=120)
+    if has_failed_input:
+        (cluster_directory / "input").unlink()
     futures += dask_client.compute(outputs)
-    assert isinstance(futures[-1].exception(timeout=120), coflow.DataLossError)
+    error_class = FileNotFoundError if has_failed_input else coflow.DataLossError
+    assert isinstance(futures[-1].exception(timeout=120), error_class)
     kill_holder(dask_client, futures[0])
-    wait_until(lambda: futures[0].status == "error")
-    assert isinstance(futures[0].exception(), coflow.DataLossError)
+    if has_failed_input:
+        wait_until(lambda: futures[0].status == "error")
+        assert isinstance(futures[0].exception(), error_class)
+    else:
+        assert dask_client.submit(pandas.concat, futures[:3]).result(timeout=120).row.is_unique
+    assert isinstance(futures[-1].exception(timeout=120), error_class)
+    (cluster_directory / "input").touch()
     assert_query_succeeds_after_cancel(dask_client, futures, frame)
 
 

@@ -9,10 +9,11 @@ import pandas
 
 
 class Field(NamedTuple):
-    """A column, or with a `column_index` of None, the index."""
+    """A column, or with a `column_index` of None, the index or its level `level_index`."""
 
     column_index: int | None
     description: str
+    level_index: int | None = None
 
 
 def _list_category_dtypes(frame: Any) -> dict[Field, Any]:
@@ -23,6 +24,9 @@ def _list_category_dtypes(frame: Any) -> dict[Field, Any]:
     }
     if isinstance(frame.index, pandas.CategoricalIndex):
         dtypes[Field(None, "the index")] = frame.index.dtype
+    for level_index, level in enumerate(getattr(frame.index, "levels", ())):
+        if isinstance(level, pandas.CategoricalIndex):
+            dtypes[Field(None, f"level {level_index} of the index", level_index)] = level.dtype
     return dtypes
 
 
@@ -119,8 +123,12 @@ def _convert_categories(values: Any, dtype: Any) -> Any:
 
 
 def set_category_dtypes(frame: Any, dtype_by_field: dict[Field, Any]) -> None:
-    for (column_index, _), dtype in dtype_by_field.items():
-        if column_index is None:
+    for (column_index, _, level_index), dtype in dtype_by_field.items():
+        if level_index is not None:
+            levels = list(frame.index.levels)
+            levels[level_index] = _convert_categories(levels[level_index].array, dtype)
+            frame.index = frame.index.set_levels(levels)
+        elif column_index is None:
             values = _convert_categories(frame.index.array, dtype)
             frame.index = pandas.CategoricalIndex(values, name=frame.index.name)
         else:

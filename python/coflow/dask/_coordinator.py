@@ -10,13 +10,15 @@ import itertools
 import logging
 import operator
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 from distributed import SchedulerPlugin
 
+from coflow import DataLossError
 from coflow.dask._lineage import LineageTable
 from coflow.dask._placement import assign_buckets, choose_bucket_count, interleave_buckets
+from coflow.dask._scheduler_hooks import intercept_graphs, intercept_retries
 from coflow.dask._values import Routing, ShufflePlan, ShuffleRun
 
 DISCARD_OPERATION = "coflow-discard-run"
@@ -39,6 +41,10 @@ def get_barrier_key(token: str) -> str:
     return _BARRIER_PREFIX + token
 
 
+def is_barrier_key(key: Any) -> bool:
+    return isinstance(key, str) and key.startswith(_BARRIER_PREFIX)
+
+
 def _find_sibling_barriers(barrier: Any) -> Iterator[str]:
     """Yields the keys of the shuffles whose outputs a task combines with those of `barrier`."""
     task = barrier
@@ -50,7 +56,7 @@ def _find_sibling_barriers(barrier: Any) -> Iterator[str]:
             continue
         (ancestor,) = task.dependencies - {previous_task}
         for _ in range(_MAX_MERGE_DISTANCE):
-            if str(ancestor.key).startswith(_BARRIER_PREFIX) and ancestor is not barrier:
+            if is_barrier_key(ancestor.key) and ancestor is not barrier:
                 yield ancestor.key
             if len(ancestor.dependencies) != 1:
                 break
@@ -77,6 +83,14 @@ class Coordinator(SchedulerPlugin):
         self._state_by_barrier: dict[str, _RunState] = {}
         self._lineages = LineageTable(scheduler)
         self._attempts = itertools.count()
+        intercept_graphs(scheduler, self._lineages)
+        intercept_retries(scheduler, self._lineages)
+
+    def check_query(self, keys: Collection[Any], barrier_keys: list[str]) -> DataLossError | None:
+        """Returns the error of a query that requests `keys`, if their rows are known to differ."""
+        task_by_key = self._scheduler.tasks
+        tasks = [task_by_key[key] for key in keys if key in task_by_key]
+        return next((error for error, _ in self._lineages.check_query(tasks, barrier_keys)), None)
 
     def join_run(self, plan: ShufflePlan, worker: str, input_size: int | None) -> ShuffleRun | None:
         """Returns the current run, which the first caller starts, or None if Dask dropped it."""
@@ -167,11 +181,6 @@ class Coordinator(SchedulerPlugin):
         )
         self._scheduler.stimulus_queue_slots_maybe_opened(stimulus_id=stimulus_id)
         self._lineages.handle_lost_results()
-
-    def update_graph(
-        self, scheduler: Any, *, keys: set[Any], tasks: list[Any], **kwargs: Any
-    ) -> None:
-        self._lineages.handle_query(keys, tasks)
 
     def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
         if finish in ("released", "erred", "forgotten"):

@@ -1,6 +1,6 @@
-"""Ends a wait for a daemon that stays down or whose disk stays full.
+"""Ends a wait for a daemon that stays down or whose disk stays full or stalled.
 
-A coflow outlasts both until its deadline, and with `finish_late` a full disk for an hour more.
+A coflow outlasts both until its deadline, and with `finish_late` such a disk for an hour more.
 """
 
 import time
@@ -26,9 +26,13 @@ def is_host_draining(error: Exception) -> bool:
 
 
 class DaemonMonitor:
-    """Watches this worker's daemon during one wait."""
+    """Watches this worker's daemon during one wait.
 
-    def __init__(self, needs_storage: bool) -> None:
+    From `deadline`, a value of `time.monotonic`, a stalled disk counts as a full one.
+    """
+
+    def __init__(self, needs_storage: bool, deadline: float = float("inf")) -> None:
+        self._deadline = deadline
         self._timeout_by_error: dict[type[Exception], float] = {
             UnavailableError: _UNAVAILABLE_TIMEOUT_SECONDS,
             ResourceExhaustedError: _FULL_DISK_TIMEOUT_SECONDS if needs_storage else float("inf"),
@@ -41,7 +45,7 @@ class DaemonMonitor:
         try:
             wait_for_reply(get_coflow_client()._connection.check_storage())
         except (UnavailableError, ResourceExhaustedError) as error:
-            if is_disk_stall(error):
+            if is_disk_stall(error) and time.monotonic() < self._deadline:
                 self._error_class = None
                 return
             if self._error_class is not type(error):

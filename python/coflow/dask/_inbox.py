@@ -55,9 +55,9 @@ def _discard_coflow(spec: Spec) -> None:
     get_coflow_client().release_lazily(spec)
 
 
-def _read_coflow(spec: Spec, flow_count: int) -> ReadResult:
+def _read_coflow(spec: Spec, flow_count: int, deadline: float) -> ReadResult:
     operation, decode = get_coflow_client()._start_read(spec, range(flow_count), use_readers=True)
-    monitor = DaemonMonitor(needs_storage=True)
+    monitor = DaemonMonitor(needs_storage=True, deadline=deadline)
     while True:
         try:
             return decode(wait_for_reply(operation, timeout=CHECK_INTERVAL_SECONDS))
@@ -131,9 +131,16 @@ class Inbox:
             return True
 
     def read_output(
-        self, output_index: int, flow_count: int, start_transfer: Callable[[int], None]
+        self,
+        output_index: int,
+        flow_count: int,
+        deadline: float,
+        start_transfer: Callable[[int], None],
     ) -> DataFrame:
-        """Calls `start_transfer` with the bucket if it has no coflow, as after a failed read."""
+        """Calls `start_transfer` with the bucket if it has no coflow, as after a failed read.
+
+        It waits for a stalled disk until `deadline`, a value of `time.monotonic`.
+        """
         bucket = self._run.get_bucket(output_index)
         outputs = self._run.list_outputs(bucket)
         with self._lock:
@@ -143,7 +150,7 @@ class Inbox:
                 try:
                     if state.spec is None:
                         start_transfer(bucket)
-                    readers = self._read_flows(state, flow_count)
+                    readers = self._read_flows(state, flow_count, deadline)
                     state.contents = load_bucket(readers, len(outputs), self._spill_directory)
                 finally:
                     with self._lock:
@@ -165,10 +172,10 @@ class Inbox:
         for spec in specs:
             _discard_coflow(spec)
 
-    def _read_flows(self, state: _Bucket, flow_count: int) -> list[FlowReader]:
+    def _read_flows(self, state: _Bucket, flow_count: int, deadline: float) -> list[FlowReader]:
         client, spec = get_coflow_client(), state.spec
         assert spec is not None
-        result = _read_coflow(spec, flow_count)
+        result = _read_coflow(spec, flow_count, deadline)
         if len(result.readers) == flow_count:
             return list(result.readers.values())
         options, reason = self._run.plan.options, client.get_status(spec).miss_reason

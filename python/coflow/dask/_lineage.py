@@ -11,11 +11,20 @@ import logging
 from collections.abc import Collection, Iterable
 from typing import Any
 
+from distributed.core import error_message
+
 from coflow import DataLossError
+from coflow.dask._task_errors import (
+    clear_dropped_errors,
+    exclude_finished_tasks,
+    fail_task,
+    resume_lost_tasks,
+)
 
 # The states of a task that has a result, or has every argument and can have started.
 _STARTED_STATES = ("no-worker", "queued", "processing", "memory")
 _PENDING_STATES = ("waiting", "no-worker", "queued", "processing")
+_UNSTARTED_STATES = ("released", "waiting")
 
 _logger = logging.getLogger("coflow.dask")
 
@@ -43,6 +52,14 @@ class Lineage:
     """The tasks after the barrier whose results a client could fetch."""
     has_consumed_results: bool = False
     """Dask has freed one of those, so it cannot replace what the client has seen."""
+
+    def collect_digests(self, barrier: Any, tasks: Iterable[Any]) -> set[bytes]:
+        """Returns the digests of those of `tasks` whose rows are already determined."""
+        return {
+            self.outdated_digests.get(task.key, self.digest)
+            for task in tasks
+            if (self.is_routed if task is barrier else task.state in _STARTED_STATES)
+        }
 
     def has_dropped_future(self, barrier: Any) -> bool:
         return self.has_consumed_results or any(
@@ -94,6 +111,11 @@ def _make_changed_input_error(barrier: Any, reason: str) -> DataLossError:
     )
 
 
+def _make_reuse_error(barrier: Any) -> DataLossError:
+    reason = "an earlier query had computed results that this query includes"
+    return _make_changed_input_error(barrier, reason)
+
+
 def _release_tasks(scheduler: Any, tasks: list[Any]) -> None:
     stimulus_id = "coflow-input-changed"
     # A task that is released before its dependencies would start again, with their old results.
@@ -121,7 +143,8 @@ class LineageTable:
         self._lineage_by_barrier: dict[str, Lineage] = {}
         # The barriers before each task that has started.
         self._barriers_by_task: dict[Any, set[str]] = {}
-        self._is_release_scheduled = False
+        # By the key of a started task, and then by each client whose future of it has failed.
+        self._client_errors_by_task: dict[Any, dict[str, DataLossError]] = {}
 
     def find_lineage(self, barrier_key: str) -> Lineage | None:
         return self._lineage_by_barrier.get(barrier_key)
@@ -139,6 +162,11 @@ class LineageTable:
         if lineage is None:
             return []
         tasks = _list_descendants(barrier.dependents)
+        for task in tasks:
+            if task.state == "waiting" and lineage.reused_digests.get(task.key, set()) - {digest}:
+                fail_task(self._scheduler, task, _make_reuse_error(barrier))
+        if barrier.state == "released":  # Only the failed queries needed this run.
+            return []
         self._check_earlier_queries(lineage, barrier, tasks, digest)
         old_tasks = [task for task in tasks if task.state in _STARTED_STATES]
         if not lineage.has_lost_result and not old_tasks:
@@ -160,36 +188,74 @@ class LineageTable:
         _release_tasks(self._scheduler, tasks)
         return [task.key for task in tasks]
 
-    def handle_query(self, requested_keys: Collection[Any], graph_keys: Iterable[Any]) -> None:
-        """Records the results of earlier queries that Dask reuses, because their keys are equal."""
-        task_by_key = self._scheduler.tasks
-        finished_keys = [key for key in requested_keys if task_by_key[key].state == "memory"]
-        for key in finished_keys:
-            for lineage in self._list_lineages(self._barriers_by_task.get(key, ())):
-                lineage.result_keys.add(key)
-        if len(finished_keys) == len(requested_keys):
-            return  # The client fetches its finished futures without waiting for the scheduler.
+    def check_query(
+        self, requested_tasks: Collection[Any], graph_keys: Iterable[Any]
+    ) -> list[tuple[DataLossError, list[Any]]]:
+        """Compares the results of earlier queries that Dask reuses, because their keys are equal.
+
+        Returns an error, and the requested tasks after the barrier, for each shuffle whose reused
+        results differ. If the query also needs a new run, that run's barrier compares its digest.
+        """
+        conflicts = []
         for barrier_key in self._lineage_by_barrier.keys() & graph_keys:
-            lineage, barrier = self._lineage_by_barrier[barrier_key], task_by_key[barrier_key]
-            needed_tasks = _find_needed_tasks(task_by_key[key] for key in requested_keys)
-            reused_tasks = [
-                task
-                for task in _list_descendants([barrier])
-                if task in needed_tasks
-                and (lineage.is_routed if task is barrier else task.state in _STARTED_STATES)
-            ]
-            digests = {
-                lineage.outdated_digests.get(task.key, lineage.digest) for task in reused_tasks
-            }
-            if len(digests) > 1 or (digests and barrier in needed_tasks and not lineage.is_routed):
-                lineage.reused_digests.update(dict.fromkeys(requested_keys, digests))
+            lineage = self._lineage_by_barrier[barrier_key]
+            barrier = self._scheduler.tasks[barrier_key]
+            needed_tasks = _find_needed_tasks(requested_tasks) & set(_list_descendants([barrier]))
+            tasks = [task for task in requested_tasks if task in needed_tasks]
+            digests = lineage.collect_digests(barrier, needed_tasks)
             if len(digests) > 1:
-                self._repeat_barrier(barrier, reused_tasks)
+                conflicts.append((_make_reuse_error(barrier), tasks))
+            elif digests and barrier in needed_tasks and not lineage.is_routed:
+                for task in tasks:
+                    if task.state in _UNSTARTED_STATES:
+                        lineage.reused_digests.setdefault(task.key, set()).update(digests)
+        return conflicts
+
+    def handle_query(
+        self, client: str, requested_keys: set[Any], graph_tasks: list[Any]
+    ) -> list[Any]:
+        """Fails the query if it would mix rows. Returns the `graph_tasks` that Dask may see."""
+        scheduler, graph_keys = self._scheduler, {task.key for task in graph_tasks}
+        if any(task.exception_blame for task in graph_tasks):
+            barriers = map(scheduler.tasks.get, self._lineage_by_barrier.keys() & graph_keys)
+            clear_dropped_errors(scheduler, _list_descendants(barriers))
+        requested_tasks = [scheduler.tasks[key] for key in requested_keys]
+        conflicts = self.check_query(requested_tasks, graph_keys)
+        for task in graph_tasks:
+            errors = self._client_errors_by_task.get(task.key, {})
+            if client in errors and graph_keys.isdisjoint(self._barriers_by_task[task.key]):
+                descendants = set(_list_descendants([task]))
+                conflicts.append((errors[client], list(descendants.intersection(requested_tasks))))
+            elif task.key in requested_keys:
+                errors.pop(client, None)
+        for error, tasks in conflicts:
+            self._reject_tasks(client, requested_keys, tasks, error)
+        for task in requested_tasks:
+            if task.state == "memory" and task.key in requested_keys:
+                for lineage in self._list_lineages(self._barriers_by_task.get(task.key, ())):
+                    lineage.result_keys.add(task.key)
+        # Dask would report a finished task to the client, which clears the error of its future.
+        errors_by_task = self._client_errors_by_task
+        graph_tasks = [
+            task for task in graph_tasks if client not in errors_by_task.get(task.key, ())
+        ]
+        return exclude_finished_tasks(graph_tasks, self._barriers_by_task)
+
+    def check_retry(self, keys: Iterable[Any]) -> None:
+        """Raises DataLossError if the retried tasks can get other rows than their query has."""
+        ancestors = _find_ancestors(*(self._scheduler.tasks[key] for key in keys))
+        for barrier in ancestors:
+            if lineage := self.find_lineage(barrier.key):
+                if len(lineage.collect_digests(barrier, _list_descendants([barrier]))) > 1:
+                    raise _make_changed_input_error(barrier, "an earlier query had its results")
 
     def handle_transition(self, key: Any, start: str, finish: str, stimulus_id: str) -> None:
         if not self._lineage_by_barrier and not self._barriers_by_task:
             return
         task = self._scheduler.tasks.get(key)
+        if finish == "erred" or (finish == "released" and not task.who_wants):
+            for other in self._lineage_by_barrier.values():
+                other.reused_digests.pop(key, None)
         if finish in ("waiting", "released", "erred") and (lineage := self.find_lineage(key)):
             lineage.is_routed = False
             if finish == "waiting":
@@ -201,6 +267,7 @@ class LineageTable:
         elif finish == "forgotten":
             self._lineage_by_barrier.pop(key, None)
             self._barriers_by_task.pop(key, None)
+            self._client_errors_by_task.pop(key, None)
             for lineage in self._lineage_by_barrier.values():
                 lineage.has_consumed_results |= key in lineage.result_keys
                 lineage.result_keys.discard(key)
@@ -208,28 +275,25 @@ class LineageTable:
                 lineage.reused_digests.pop(key, None)
         elif start == "memory":
             for lineage in self._list_lineages(self._barriers_by_task.get(key, ())):
-                # Dask discards a result if a graph uses it after its dependency has failed.
-                lineage.has_lost_result |= finish == "erred"
                 if not task.who_wants and not task.waiters:
                     lineage.has_consumed_results |= key in lineage.result_keys
                     lineage.outdated_digests.pop(key, None)
-        if start == "erred" and not self._is_release_scheduled:
-            self._is_release_scheduled = True
-            self._scheduler.loop.add_callback(self._release_failed_barriers)
 
     def handle_lost_results(self) -> None:
         """Dask computes a lost part of an earlier query from the latest run, so all parts must."""
         task_by_key = self._scheduler.tasks
         for barrier_key, lineage in list(self._lineage_by_barrier.items()):
-            self._propagate_barrier_error(task_by_key[barrier_key])
+            barrier = task_by_key[barrier_key]
+            tasks = _list_descendants([barrier])
+            clear_dropped_errors(self._scheduler, tasks)
+            resume_lost_tasks(self._scheduler, tasks)
             earlier_keys = lineage.earlier_keys & task_by_key.keys()
             if any(task_by_key[key].state in _PENDING_STATES for key in earlier_keys):
                 lineage.has_lost_result |= (
-                    not lineage.is_routed and task_by_key[barrier_key].state in _PENDING_STATES
+                    not lineage.is_routed and barrier.state in _PENDING_STATES
                 )
             if not (lost_tasks := self._list_lost_outdated_tasks(lineage, barrier_key)):
                 continue
-            barrier = task_by_key[barrier_key]
             tasks = _list_descendants(task_by_key[key] for key in lineage.outdated_digests)
             if _explain_irreplaceable_results(lineage, barrier, tasks):
                 self._repeat_barrier(barrier, lost_tasks)
@@ -240,15 +304,27 @@ class LineageTable:
     def clear(self) -> None:
         self._lineage_by_barrier.clear()
         self._barriers_by_task.clear()
+        self._client_errors_by_task.clear()
+
+    def _reject_tasks(
+        self, client: str, requested_keys: set[Any], tasks: list[Any], error: DataLossError
+    ) -> None:
+        """A started task serves another query, so it only leaves this one's `requested_keys`."""
+        scheduler, exception = self._scheduler, error_message(error)["exception"]
+        for task in tasks:
+            is_held = scheduler.clients.get(client) in (task.who_wants or ())
+            if task.state in _UNSTARTED_STATES:
+                fail_task(scheduler, task, error)
+            elif task.state in _STARTED_STATES and not is_held:
+                requested_keys.discard(task.key)
+                self._client_errors_by_task.setdefault(task.key, {})[client] = error
+                message = {"op": "task-erred", "key": task.key, "exception": exception}
+                scheduler.client_send(client, message)
 
     def _check_earlier_queries(
         self, lineage: Lineage, barrier: Any, tasks: list[Any], digest: bytes
     ) -> None:
         """Raises DataLossError if a run with `digest` would complete results that have another."""
-        for key, digests in lineage.reused_digests.items():
-            if digests != {digest} and self._scheduler.tasks[key].state in _PENDING_STATES:
-                reason = "an earlier query had computed results that this query includes"
-                raise _make_changed_input_error(barrier, reason)
         lost_tasks = self._list_lost_outdated_tasks(lineage, barrier.key)
         if any(lineage.outdated_digests[task.key] != digest for task in lost_tasks):
             raise _make_changed_input_error(
@@ -276,26 +352,6 @@ class LineageTable:
         _release_tasks(
             self._scheduler, [task for task in _list_descendants([barrier]) if task in path]
         )
-
-    def _propagate_barrier_error(self, barrier: Any) -> None:
-        """Dask neither runs nor fails a lost task whose dependency has failed earlier."""
-        if barrier.state != "erred":
-            return
-        for task in _list_descendants(barrier.dependents):
-            is_lost = task.state in ("released", "waiting") and (task.who_wants or task.waiters)
-            if is_lost and any(dependency.state == "erred" for dependency in task.dependencies):
-                task.exception_blame = barrier.exception_blame
-                self._scheduler.transitions({task.key: "erred"}, "coflow-barrier-failed")
-
-    def _release_failed_barriers(self) -> None:
-        """Dask would keep the error of a dropped query, and pass it to the results of others."""
-        self._is_release_scheduled = False
-        for key in list(self._lineage_by_barrier):
-            barrier = self._scheduler.tasks.get(key)
-            if barrier is None or barrier.state != "erred":
-                continue
-            if all(task.state != "erred" for task in barrier.dependents):
-                self._scheduler.transitions({key: "released"}, "coflow-failed-query-dropped")
 
     def _find_sibling_with_results(self, barrier: Any, descendants: list[Any]) -> str | None:
         """Dask makes several shuffles of one if their queries select different columns.

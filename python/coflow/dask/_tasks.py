@@ -55,13 +55,13 @@ def _call_coordinator(method: Callable[..., Any], *arguments: Any) -> Any:
     return _wait_for_coroutine(_get_run_table().call_coordinator(method, *arguments))
 
 
-def _retry_transfer(local_run: LocalRun, operation: Callable[[], Any]) -> Any:
-    """Repeats `operation` after a daemon or a connection between workers has failed."""
+def _retry_transfer(local_run: LocalRun, operation: Callable[[float], Any]) -> Any:
+    """Repeats `operation(deadline)` after a daemon or a connection between workers has failed."""
     delays = iter(_RETRY_DELAYS_SECONDS)
     deadline = time.monotonic() + local_run.run.plan.options.timeout
     while not local_run.ended.done():
         try:
-            return operation()
+            return operation(deadline)
         except RunEndedError:
             break
         except (CoflowError, OSError) as error:
@@ -125,7 +125,7 @@ def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
         raise Reschedule
     routing, buckets = result
     transfer = functools.partial(start_transfers, local_run, routing, buckets, split_ids_by_sender)
-    _retry_transfer(local_run, lambda: local_run.wait_for_coroutine(transfer()))
+    _retry_transfer(local_run, lambda _: local_run.wait_for_coroutine(transfer()))
     return dataclasses.replace(routing, ordered_dtypes=ordered_dtypes)
 
 
@@ -146,7 +146,9 @@ def receive_partition(routing: Routing, output_index: int) -> DataFrame:
 
     frame = _retry_transfer(
         local_run,
-        lambda: local_run.inbox.read_output(output_index, len(routing.senders), start_transfer),
+        lambda deadline: local_run.inbox.read_output(
+            output_index, len(routing.senders), deadline, start_transfer
+        ),
     )
     set_category_dtypes(frame, routing.ordered_dtypes)
     return frame
