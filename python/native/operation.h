@@ -92,13 +92,18 @@ Callback<T> MakeCallback(const OperationRef& operation) {
 
 // For a function that only blocks, so that it can be awaited and interrupted.
 template <typename Function>
-OperationRef StartInThread(Function function) {
+OperationRef StartInThread(Function function) try {
   auto operation = std::make_shared<Operation>();
   std::thread([operation, function = std::move(function)]() mutable {
     // The temporary, and its reference to the client, is gone before the reply is visible.
     OperationReply reply = ConvertResult(Function(std::move(function))());
     operation->AddReply(std::move(reply));
   }).detach();
+  return operation;
+} catch (const std::system_error& error) {
+  auto operation = std::make_shared<Operation>();
+  operation->AddReply(
+      Error{ErrorCode::kResourceExhausted, std::string("cannot start a thread: ") + error.what()});
   return operation;
 }
 

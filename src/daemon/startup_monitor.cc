@@ -12,14 +12,24 @@
 #include "runtime/process.h"
 
 namespace coflow {
+namespace {
+
+// The default action of these signals ends the process, so they are blocked before any static
+// initializer runs. SIGHUP stays pending for the event loop.
+[[gnu::constructor(101)]] void BlockDaemonSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace
 
 StartupMonitor::StartupMonitor() : finished_event_(eventfd(0, EFD_CLOEXEC)) {
   sigset_t signals;
   sigemptyset(&signals);
   for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
   stop_signals_ = ipc::Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
-  sigaddset(&signals, SIGHUP);  // It stays pending for the event loop.
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   // Without a free descriptor, the start is about to fail anyway.
   if (finished_event_.IsOpen()) thread_ = std::jthread([this] { WaitForEndOfStartup(); });
 }

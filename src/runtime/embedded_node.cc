@@ -28,7 +28,12 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     AttachToLoop();
     const NodeLock lock(*this);
     const ScopedSignalBlock signal_block;
-    auto started = runtime_.emplace(std::move(options), dispatcher_->GetEpollDescriptor()).Start();
+    Result<> started;
+    try {
+      started = runtime_.emplace(std::move(options), dispatcher_->GetEpollDescriptor()).Start();
+    } catch (const std::system_error& error) {  // No thread.
+      started = MakeError(ErrorCode::kResourceExhausted, "cannot start the node: {}", error.what());
+    }
     if (!started) runtime_.reset();
     return started;
   }

@@ -42,10 +42,15 @@ ThreadedExecutor::ThreadedExecutor(std::function<void()> wake) : state_(std::mak
   const auto start_thread = [this](const char* name, auto body) {
     pthread_setname_np(threads_.emplace_back(body).native_handle(), name);
   };
-  start_thread("store-log", [state = state_] { state->RunLane(state->GetLane(IoLane::kLog)); });
-  start_thread("store-blob", [state = state_] { state->RunLane(state->GetLane(IoLane::kBlob)); });
-  start_thread("store-read", [state = state_] { state->RunLane(state->GetLane(IoLane::kRead)); });
-  start_thread("store-timer", [state = state_] { state->RunTimers(); });
+  try {
+    start_thread("store-log", [state = state_] { state->RunLane(state->GetLane(IoLane::kLog)); });
+    start_thread("store-blob", [state = state_] { state->RunLane(state->GetLane(IoLane::kBlob)); });
+    start_thread("store-read", [state = state_] { state->RunLane(state->GetLane(IoLane::kRead)); });
+    start_thread("store-timer", [state = state_] { state->RunTimers(); });
+  } catch (...) {
+    Stop();  // Destroying a joinable thread would abort the process.
+    throw;
+  }
 }
 
 ThreadedExecutor::~ThreadedExecutor() { Stop(); }

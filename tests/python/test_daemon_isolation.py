@@ -4,8 +4,10 @@ import os
 import signal
 import socket
 import struct
+import subprocess
+import sys
 
-from host_support import store_flow
+from host_support import skip_unless_command_succeeds, store_flow
 
 import coflow
 
@@ -43,3 +45,45 @@ def test_unread_lingering_socket_does_not_block_the_daemon(cluster, lead, sender
         daemon.send_signal(signal.SIGCONT)
         assert connection.recv(1)
         assert lead.read(store_flow(lead, senders[0], b"data")).flows[0] == b"data"
+
+
+# Each thread reserves a stack of this size, so a limit on the address space limits the threads.
+STACK_BYTES = 1 << 30
+
+
+def build_thread_limit_prefix(thread_count):
+    limit_bytes = thread_count * STACK_BYTES + STACK_BYTES * 9 // 10
+    return ["env", "MALLOC_ARENA_MAX=1", "prlimit", f"--stack={STACK_BYTES}", f"--as={limit_bytes}"]
+
+
+def test_daemon_that_cannot_start_its_threads_exits_with_an_error(cluster):
+    cluster.stop_host(0)
+    for thread_count in range(6):
+        command = [*build_thread_limit_prefix(thread_count), *cluster.build_daemon_command(0)]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        assert result.returncode == 1 and "event=failed" in result.stderr, result
+    cluster.start_host(0)
+
+
+def test_embedded_node_that_cannot_start_its_threads_raises(cluster, cluster_directory):
+    program = """
+import coflow, sys
+try:
+    coflow.Client.start_embedded(sys.argv[1], "host0").close()
+except coflow.ResourceExhaustedError:
+    sys.exit(7)
+"""
+    cluster.stop_host(0)
+    command = [sys.executable, "-c", program, cluster_directory / "cluster.toml"]
+    thread_count = 0
+    while exit_code := subprocess.call([*build_thread_limit_prefix(thread_count), *command]):
+        assert exit_code == 7 and thread_count < 40
+        thread_count += 1
+    assert thread_count > 4
+
+
+def test_sighup_at_the_start_of_main_does_not_end_the_daemon(cluster):
+    prefix = ["strace", "-D", "-o/dev/null", "-etrace=fcntl", "-einject=fcntl:signal=SIGHUP:when=1"]
+    skip_unless_command_succeeds(*prefix, "true")
+    cluster.restart_host(0, prefix=prefix)
+    assert cluster.run_cli(0, "status").returncode == 0
