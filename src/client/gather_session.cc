@@ -40,7 +40,12 @@ void GatherSession::Stop(Time now, uint64_t request_id) {
   if (const auto gather = gathers_.find(request_id); gather != gathers_.end()) {
     EndGather(now, gather, MissReason::kCancelled);
   } else if (const auto service = services_.find(request_id); service != services_.end()) {
-    FinishService(service, CallCancelled{kAllCalls});
+    if (service->second.was_registered) {
+      FinishService(service, CallCancelled{kAllCalls});
+    } else {
+      FinishService(service, Error{ErrorCode::kUnavailable,
+                                   "the service was stopped before its registration"});
+    }
   } else {
     return;
   }
@@ -65,13 +70,9 @@ void GatherSession::HandleConnect(BootId daemon_boot_id) {
 
 void GatherSession::HandleDisconnect(Time now) {
   is_connected_ = false;
-  for (auto position = gathers_.begin(); position != gathers_.end();) {
-    const uint64_t request_id = position->first;
-    if (!is_node_restarting_ || position->second->view.HasResults()) {
-      EndGather(now, position, MissReason::kNodeLost);
-    }
-    position = gathers_.upper_bound(request_id);
-  }
+  // The next incarnation repeats every shard, and the view drops the results that it already has.
+  while (!is_node_restarting_ && !gathers_.empty())
+    EndGather(now, gathers_.begin(), MissReason::kNodeLost);
   for (auto& [request_id, service] : services_) {
     if (service.was_registered) {
       deliveries_.push_back({service.handler, CallCancelled{kAllCalls}});

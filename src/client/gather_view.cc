@@ -38,9 +38,10 @@ std::optional<GatherUpdate> GatherView::CheckCompletion(Time now) {
 
 std::optional<GatherUpdate> GatherView::ApplyUpdate(Time now, const GatherUpdate& update) {
   if (auto final_update = CheckCompletion(now); final_update || HasEnded()) return final_update;
+  // The node has enough replies, but this view does not.
+  if (update.status == Status::kComplete || update.miss_reason == MissReason::kEnoughReplies)
+    return DecideMissed(MissReason::kShardFailed);
   if (update.status == Status::kMissed) return DecideMissed(update.miss_reason);
-  // The node has every reply, but this view does not.
-  if (update.status == Status::kComplete) return DecideMissed(MissReason::kShardFailed);
   if (update.at_risk) return RaiseNotice(now);
   if (state_.status != Status::kPending || update.status == Status::kPending) return std::nullopt;
   state_.status = update.status;

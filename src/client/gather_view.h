@@ -31,7 +31,6 @@ class GatherView {
   std::optional<GatherUpdate> RaiseNotice(Time now);
 
   [[nodiscard]] bool HasEnded() const { return has_ended_; }
-  [[nodiscard]] bool HasResults() const { return result_count_ > 0; }
   [[nodiscard]] Time GetDeadline() const { return state_.deadline; }
 
  private:

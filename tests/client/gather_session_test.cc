@@ -49,6 +49,23 @@ class GatherSessionTest : public testing::Test, private SessionTransport {
   }
 };
 
+TEST_F(GatherSessionTest, RepeatedGatherDoesNotCountTheReplyOfAFailedShard) {
+  const uint64_t request_id = StartGather(/*min_reply_count=*/1);
+  GatherProgress progress{.results = std::vector<ShardResult>(1)};
+  GatherProgress failure = progress;
+  failure.results[0].result = tl::unexpected(Error{});
+  session_.HandleReply(now_, request_id, failure);
+  session_.HandleReply(now_, kRestartNoticeId, Done{});
+  session_.HandleDisconnect(now_);
+  session_.HandleConnect(now_);
+  progress.update = {.status = Status::kMissed, .miss_reason = MissReason::kEnoughReplies};
+  session_.HandleReply(now_, request_id, progress);
+  session_.RunHandlers();
+  EXPECT_EQ(
+      std::get<GatherProgress>(replies_.back().second).update.value_or(GatherUpdate{}).miss_reason,
+      MissReason::kShardFailed);
+}
+
 TEST_F(GatherSessionTest, KeepsThePromisesWhateverTheNodeReports) {
   std::set<MissReason> seen_reasons;
   for (uint64_t seed = 0; seed < 3000; ++seed) {

@@ -85,3 +85,24 @@ def test_running_call_reads_and_gathers_in_the_second_half_of_a_stop(
         cluster.get_process(0).wait(100)
         cluster.start_host(0)
     assert status == "complete"
+
+
+def test_gather_with_results_continues_after_a_planned_restart(cluster, senders):
+    has_restarted = threading.Event()
+
+    def handle_request(request):
+        if request.shard_index == 1:
+            has_restarted.wait(120)
+        return b"reply"
+
+    cluster.restart_host(0, "--drain-timeout-ms=100")
+    senders[0].serve("search", handle_request, thread_count=4)
+    with coflow.Client(cluster.get_socket_path(0)) as client:
+        gather = client.gather("search", [[1], [1]], b"query", timeout=60)
+        shard_indexes = []
+        for result in gather:
+            shard_indexes.append(result.shard_index)
+            if not has_restarted.is_set():
+                cluster.restart_host(0)
+                has_restarted.set()
+        assert (shard_indexes, gather.wait().status) == ([0, 1], "complete")

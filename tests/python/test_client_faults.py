@@ -375,3 +375,16 @@ def test_relative_socket_path_works_below_a_private_directory(cluster_directory,
     output = job.communicate(timeout=60)[0]
     directory.parent.chmod(0o700)
     assert output == "3\n"
+
+
+def test_close_fails_a_serve_that_waits_for_its_daemon(cluster):
+    async def serve_and_close():
+        client = await coflow.AsyncClient.connect(cluster.get_socket_path(0))
+        cluster.kill_host(0)
+        serve = asyncio.ensure_future(client.serve("search", lambda request: b""))
+        await asyncio.sleep(0.1)
+        await client.aclose()
+        with pytest.raises(coflow.UnavailableError):
+            await asyncio.wait_for(serve, 20)
+
+    asyncio.run(serve_and_close())
