@@ -38,7 +38,10 @@ std::shared_ptr<grpc::Channel> CreateBackendChannel(const ShardBridgeOptions& op
   arguments.SetInt(GRPC_ARG_ENABLE_DEADLINE_CHECKS, options.ignores_cancellation ? 1 : 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);  // The gather's lead owns every retry.
+  // Without a service config, gRPC repeats only a call that the server has never seen, as after a
+  // GOAWAY. The gather's lead owns every other retry.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 1);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
   return grpc::CreateCustomChannel(options.backend, grpc::InsecureChannelCredentials(), arguments);
 }
 
@@ -107,11 +110,17 @@ ShardBridge::~ShardBridge() {
 Result<> ShardBridge::UpdateRegistration() {
   // The other states are those of a reconnection, as after a server's limit on a connection's age.
   const grpc_connectivity_state state = channel_->GetState(/*try_to_connect=*/true);
-  if (state == GRPC_CHANNEL_READY && !is_serving_) {
-    const auto start_call = [this](const Request& request) { StartCall(request); };
-    if (auto served = client_.Serve(options_.service, start_call, options_.serve); !served) {
-      return served;
-    }
+  if (state == GRPC_CHANNEL_READY && !is_serving_ && !registration_.valid()) {
+    const auto registered = std::make_shared<std::promise<Result<>>>();
+    registration_ = registered->get_future();
+    client_.ServeAsync(
+        options_.service, [this](const Request& request) { StartCall(request); }, options_.serve,
+        [registered](Result<> result) { registered->set_value(std::move(result)); });
+  }
+  if (registration_.valid()) {
+    // The daemon may be down, and the caller must go on handling signals.
+    if (registration_.wait_for(kConnectionPollInterval) != std::future_status::ready) return {};
+    if (auto served = registration_.get(); !served) return served;
     is_serving_ = true;
     LogEvent(spdlog::level::info, "serving",
              fmt::format("service {} calls backend {}", options_.service, options_.backend));

@@ -3,6 +3,8 @@
 
 #include <grpcpp/generic/generic_stub.h>
 
+#include <future>
+
 #include "coflow/client.h"
 #include "grpc_bridge/call_counter.h"
 #include "grpc_bridge/completion_loop.h"
@@ -45,6 +47,7 @@ class ShardBridge {
 
   Client& client_;
   const ShardBridgeOptions options_;
+  std::future<Result<>> registration_;  // Valid while its result is outstanding.
   bool is_serving_ = false;
   StatusEncoder status_encoder_;
   CallCounter calls_;

@@ -5,11 +5,14 @@ import importlib
 import os
 import pathlib
 import queue
+import select
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -352,6 +355,50 @@ def test_queued_calls_survive_the_stop_of_each_server_in_turn(deployment: Deploy
     assert update.reply_count == 20, results
     assert read_stream(blocking_stream)[1].reply_count == 0
     assert handler.started_calls.empty()
+
+
+def test_call_that_crosses_a_goaway_is_repeated(deployment: Deployment) -> None:
+    # RFC 9113, section 6.8: a last stream id of 0 means that the server has processed no call.
+    goaway_frame = bytes([0, 0, 8, 7]) + bytes(13)
+    relay_path, backend_path = (str(deployment.directory / name) for name in ("relay", "backend1"))
+
+    def relay_first_connection(listener: socket.socket) -> None:
+        with listener.accept()[0] as bridge, socket.socket(socket.AF_UNIX) as server:
+            server.connect(backend_path)
+            os.unlink(relay_path)
+            os.symlink(backend_path, relay_path)
+            while True:
+                source = select.select([bridge, server], [], [], TIMEOUT)[0][0]
+                data = source.recv(1 << 16)
+                if not data or b"crossing query" in data:
+                    break
+                (server if source is bridge else bridge).sendall(data)
+            bridge.sendall(goaway_frame)
+            has_ended.wait(TIMEOUT)
+
+    has_ended = threading.Event()
+    with socket.socket(socket.AF_UNIX) as listener, concurrent.futures.ThreadPoolExecutor() as pool:
+        listener.bind(relay_path)
+        listener.listen()
+        listener.settimeout(TIMEOUT)
+        relay = pool.submit(relay_first_connection, listener)
+        deployment.backends[1].target = f"unix:{relay_path}"
+        deployment.start_shard(1)
+        results, _ = deployment.gather([[1]], request=b"crossing query")
+        has_ended.set()
+        relay.result()
+    assert results[0].reply == b"crossing query", results
+
+
+def test_bridge_that_waits_for_its_daemon_stops_at_sigterm(deployment: Deployment) -> None:
+    deployment.backends[1].stop()
+    deployment.wait_for_log(1, "backend_unreachable")
+    deployment.cluster.kill_host(1)
+    deployment.backends[1].start()
+    time.sleep(2)  # The bridge connects to the server, and starts to register its service.
+    deployment.bridges[1].terminate()
+    assert deployment.bridges[1].wait(TIMEOUT) == 0
+    assert "registration_failed" not in (deployment.directory / "bridge1.log").read_text()
 
 
 def test_bridges_continue_after_their_daemons_restart(deployment: Deployment) -> None:
