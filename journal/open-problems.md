@@ -36,10 +36,6 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
-- On a superseded daemon, `list` is empty and `doctor` exits with 0.
-- At a limit on processes, a starting daemon can abort. A `SIGHUP` in its first 70 ms has ended one.
-- Two Dask graphs that are optimized separately, as by two calls of `to_delayed`, can combine two computations of a changed input.
-- Across two graceful restarts of gRPC servers, one of six gathers lost 4 of 600 shards to `CANCELLED` (K464).
 
 ## The independent check
 

@@ -81,6 +81,8 @@ class DrainCommand final : public DaemonCommand {
       const auto sample =
           is_confirmed ? GetConfirmedInfo(admin) : ExecuteAdmin(admin, AdminCommand::kGetInfo);
       if (!sample) return tl::unexpected(sample.error());
+      if (sample->contains("fencing_error"))
+        return tl::unexpected(Error{ErrorCode::kUnavailable, sample->at("fencing_error")});
       work = sample->at("node").get<HeldWork>();
       for (const nlohmann::json& service : sample->at("services")) {
         work.unanswered_calls += service.at("running_calls").get<uint64_t>() +

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "base/foreign_flow.h"
 #include "cli/coflow_command.h"
 #include "cli/description.h"
 #include "cli/open_options.h"
@@ -17,6 +18,16 @@ Result<> CheckIsReceiver(const Connection& connection, const CoflowSpec& spec) {
   return MakeError(ErrorCode::kNotFound,
                    "host {} receives no flow of coflow {}; run the command on its receivers",
                    connection.hosts.GetName(connection.client->GetHostId()), spec.id);
+}
+
+// Release also ignores the ids of flows that this host has never had.
+Result<> CheckReceivesFlows(Client& client, const CoflowSpec& spec,
+                            const std::vector<FlowId>& flow_ids) {
+  if (flow_ids.empty()) return {};
+  const auto read = client.Read(spec, flow_ids, {.use_readers = true});
+  if (read || !read.error().message.ends_with(kForeignFlowMessage)) return {};
+  return MakeError(ErrorCode::kNotFound, "{}; any others of --only that this host had are released",
+                   read.error().message);
 }
 
 class ReleaseCommand final : public CoflowCommand {
@@ -39,7 +50,9 @@ class ReleaseCommand final : public CoflowCommand {
     if (!flow_ids) return tl::unexpected(flow_ids.error());
     if (auto checked = CheckIsReceiver(connection, spec); !checked)
       return tl::unexpected(checked.error());
-    return connection.client->Release(spec, *flow_ids).map([&] {
+    const Result<> received = CheckReceivesFlows(*connection.client, spec, *flow_ids);
+    const Result<> released = connection.client->Release(spec, *flow_ids);
+    return (released ? received : released).map([&] {
       const std::string host = connection.hosts.GetName(connection.client->GetHostId());
       output.PrintResult(
           {{"id", spec.id}, {"host", host}, {"released", true}},

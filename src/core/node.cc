@@ -200,6 +200,10 @@ void Node::ConfirmPeers(Time now) {
   if (impl_->stored) impl_->stored->ConfirmPeers();
 }
 
+std::optional<Error> Node::GetFencingError() const {
+  return impl_->stored ? impl_->stored->GetFencingError() : std::nullopt;
+}
+
 void Node::RefuseNewCalls() { impl_->gathers.SetDraining(true); }
 
 bool Node::HasUnfinishedCalls() { return impl_->gathers.HasUnfinishedCalls(); }

@@ -61,6 +61,8 @@ class Node {
   [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const;
   // kNever if no gather is running.
   [[nodiscard]] Time GetEarliestGatherStartTime() const;
+  // Set for good once this node knows that another daemon has run with its host id.
+  [[nodiscard]] std::optional<Error> GetFencingError() const;
   // Requests a sync, and tells the peers of the exit. Call before a clean exit, then send the
   // datagrams and wait until the store is durable.
   void PrepareShutdown(Time now);

@@ -134,7 +134,10 @@ std::vector<Finding> CheckDaemon(const nlohmann::json& info) {
       fmt::format("coflowd {} runs as {}", info.at("version").get<std::string>(),
                   info.at("host_name").get<std::string>());
   Finding daemon{"daemon", Severity::kOk, identity};
-  if (!info.at("write_error").is_null()) {
+  if (info.contains("fencing_error")) {
+    daemon = {"daemon", Severity::kFailure, identity + ", but another daemon has run with its id",
+              "Stop this daemon if the other one still runs, and otherwise restart it."};
+  } else if (!info.at("write_error").is_null()) {
     daemon = {"daemon", Severity::kFailure,
               identity + " but cannot write: " + info.at("write_error").get<std::string>(),
               "Free space in data_directory, or repair its disk."};

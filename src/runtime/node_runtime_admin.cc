@@ -139,6 +139,7 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"socket_buffer_bytes", link_->GetReceiveCapacity()},
       {"requested_socket_buffer_bytes", config_.node.socket_buffer_bytes},
       {"write_error", write_error ? nlohmann::json(*write_error) : nlohmann::json()}};
+  if (const auto error = node_->GetFencingError()) info["fencing_error"] = error->message;
   for (const auto& [name, histogram] : {std::pair("iteration_seconds", iterations_.GetDurations()),
                                         {"iteration_cpu_seconds", iterations_.GetCpuTimes()}}) {
     info[name] = {{"upper_bounds", histogram.GetUpperBounds()}, {"counts", histogram.GetCounts()}};
@@ -171,9 +172,11 @@ Result<> NodeRuntime::StartMetrics() {
     tasks_.Post([this, promise, confirms_peers] {
       if (confirms_peers) node_->ConfirmPeers(Clock::now());
       const NodeMetrics node = node_->GetMetrics();
-      promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(),
-                          is_draining_ ? "the host is draining" : GetStoreProblem(), iterations_,
-                          node_->ListServices(),
+      std::optional<std::string> problem =
+          is_draining_ ? "the host is draining" : GetStoreProblem();
+      if (const auto error = node_->GetFencingError()) problem = error->message;
+      promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(), std::move(problem),
+                          iterations_, node_->ListServices(),
                           node.unrepaired_flows + node.lagging_witnesses > 0});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;

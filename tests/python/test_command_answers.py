@@ -2,12 +2,17 @@
 
 import contextlib
 import json
+import re
 import select
+import signal
 import socket
 import subprocess
 import time
 
-from conftest import HOST_COUNT, wait_until
+from conftest import HOST_COUNT, find_free_addresses, wait_until
+from host_support import open_coflow, store_flow
+
+import coflow
 
 
 def run_json(cluster, host_id, *arguments):
@@ -103,3 +108,57 @@ def test_explain_describes_a_gather_before_the_host_has_caught_up(cluster, lead)
     wait_until(lambda: run_json(cluster, 0, "explain")["misses"])
     assert run_json(cluster, 0, "status")["node"]["catching_up"] == 1
     assert run_json(cluster, 0, "explain", "77")["service"] == "test"
+
+
+def test_superseded_daemon_does_not_pass_for_an_empty_healthy_one(
+    cluster, cluster_directory, start_process, senders
+):
+    def store_flow_on_host_zero(socket_path):
+        with coflow.Client(socket_path) as client:
+            store_flow(client, senders[0], b"data")
+
+    def set_cluster_file(text):
+        cluster_file.write_text(text)
+        for host_id in (1, 2):
+            assert cluster.run_cli(host_id, "reload").returncode == 0
+
+    def refuses_stored_coflows():
+        with coflow.Client(cluster.get_socket_path(0)) as client:
+            try:
+                client.cancel(open_coflow(client, timeout=1))
+            except coflow.CoflowError as error:
+                return "another daemon has run" in str(error)
+
+    cluster_file = cluster_directory / "cluster.toml"
+    original_text = cluster_file.read_text()
+    store_flow_on_host_zero(cluster.get_socket_path(0))
+    cluster.get_process(0).send_signal(signal.SIGSTOP)
+    new_address = f'address = "{find_free_addresses(1)[0]}"'
+    set_cluster_file(re.sub('address = ".*"', new_address, original_text, count=1))
+    new_socket = cluster_directory / "new.sock"
+    options = ["--socket", new_socket, "--data-directory", cluster_directory / "new"]
+    replacement = start_process(cluster.build_daemon_command(0, *options))
+    status_command = [cluster.cli_path, "status", "--socket", new_socket]
+    wait_until(lambda: subprocess.run(status_command, capture_output=True).returncode == 0)
+    store_flow_on_host_zero(str(new_socket))
+    replacement.kill()
+    set_cluster_file(original_text)
+    cluster.get_process(0).send_signal(signal.SIGCONT)
+    wait_until(refuses_stored_coflows)
+    for command in (["list"], ["prune", "--older-than=1s"], ["doctor"], ["drain", "--timeout=1s"]):
+        result = cluster.run_cli(0, *command)
+        assert result.returncode != 0 and "another daemon has run" in result.stdout + result.stderr
+    assert "another daemon has run" in cluster.run_cli(0, "status").stdout
+    cluster.restart_host(0)
+    wait_until(lambda: cluster.run_cli(0, "list").returncode == 0)
+    assert cluster.run_cli(0, "list").stdout.count("complete") == 2
+    assert get_finding(cluster, 0, "daemon")["severity"] == "ok"
+
+
+def test_release_does_not_report_a_flow_that_the_host_has_never_had(cluster, lead, senders):
+    spec = open_coflow(lead, flow_count=2)
+    for send in [senders[0].send(spec, flow_id, b"data") for flow_id in range(2)]:
+        send.wait(60)
+    coflow_id = str(spec.id)
+    for flow_ids, exit_code in [("2", 7), ("1", 0), ("1", 0), ("1-2", 7)]:
+        assert cluster.run_cli(0, "release", coflow_id, "--only", flow_ids).returncode == exit_code

@@ -14,7 +14,9 @@ void ListRequests::HandleRequest(RequestHandle handle, uint32_t uid, const ListR
 }
 
 bool ListRequests::AnswerRequest(const Request& request) {
-  std::optional<NodeReply> reply = build_page_(request.request, request.uid);
+  std::optional<NodeReply> reply;
+  if (!request.request.filter.is_running_only) reply = facts_.GetFencingError();
+  if (!reply) reply = build_page_(request.request, request.uid);
   if (!reply && services_.now >= request.expiry) {
     reply =
         facts_.ExplainError(MakeError(ErrorCode::kUnavailable,

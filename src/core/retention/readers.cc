@@ -1,6 +1,7 @@
 #include "core/retention/readers.h"
 
 #include "base/error.h"
+#include "base/foreign_flow.h"
 
 namespace coflow {
 namespace {
@@ -347,8 +348,13 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
     }
     if (flow != nullptr ? flow->state == FlowState::kReleased : is_success) {
       if (reads_all) continue;
-      return MakeError(ErrorCode::kNotFound,
-                       "flow {} of coflow {} was released, or is not received by this host", id,
+      for (const FlowId other_id : operation.flow_ids) {
+        if (!is_success || manifest.FindFlow(other_id) != nullptr) continue;
+        return MakeError(ErrorCode::kNotFound, "flow {} of coflow {} {}", other_id, holding.spec.id,
+                         kForeignFlowMessage)
+            .value();
+      }
+      return MakeError(ErrorCode::kNotFound, "flow {} of coflow {} was released", id,
                        holding.spec.id)
           .value();
     }

@@ -88,6 +88,7 @@ class StoredCoflows {
   void ConfirmPeers();
   void PrepareShutdown();
   void AddGauges(NodeMetrics& metrics) const;
+  [[nodiscard]] std::optional<Error> GetFencingError() const { return facts_.GetFencingError(); }
 
  private:
   void ReplayLog();
