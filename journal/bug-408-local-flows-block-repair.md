@@ -1,9 +1,7 @@
 # K408: A bulk coflow with many local flows stops the repairs to its lead for as long as it runs
 
-Status: partly fixed
+Status: fixed
 Severity: lost data
-
-Remaining: Beside a shuffle of local flows, a `Read` after a disk loss sometimes takes over 30 s. The repair itself now ends
 
 **Found by** the independent, model-run test of the core.
 
@@ -17,9 +15,12 @@ lead, so a repair for which `ChooseHolder` picks that host never starts while th
 
 **Fix.** First copies and repairs have separate queues and counts of tasks.
 
-**What remains.** In three runs of the script on a busy machine, the repair always ended in time. In two of them, the `Read` after
-the second disk loss had neither returned nor failed within 30 s. That is undiagnosed; it may wait behind the recovery of the bulk flows.
-In three later runs, with added output and a longer wait, it returned within 30 ms. Six more runs held. Three of them shared one CPU, and their `Read`s took 1.5 s.
+**The slow `Read`.** In two early runs on a busy machine, the script's `Read` had no result after 30 s. That wait is not in the daemon. The script
+reads through the client that also has the 6,000 unfinished `Send`s. After the restart the library repeats those, 1.2 GB in all, and a client's
+requests reach the daemon in order, as [the API](../docs/api.md) says.
+
+With six clusters on one CPU, each `Read` took 4 s; in the four histories that were examined, it ended within 0.2 s of the last repeated `Send`. With the job also at nice 19 beside a busy loop, it took
+83 s in three runs, while `coflow recv --keep` read the same flows from the same daemon in 50 ms. The unchanged script held in all 24 runs.
 
 **Cost.** None.
 
