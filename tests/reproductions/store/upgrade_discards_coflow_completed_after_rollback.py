@@ -8,6 +8,7 @@ hosts are upgraded again after the deadline, with --confirm-rollback. With --con
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from upgrade_support import HOSTS, Upgrades, require_condition, run_upgrade_scenario
 from operations.support import SetupError
@@ -29,9 +30,14 @@ def check_upgrade(cluster, options) -> str | None:
     upgrades.restore_backups(HOSTS if options.control else PRESENT_HOSTS)
     upgrades.start_old_release(PRESENT_HOSTS)
     payloads = {}
-    for spec in specs:
+
+    def send_flow(spec: str) -> None:
         with contextlib.suppress(SetupError):
             payloads[spec] = upgrades.send_flow(spec, SENDER)
+
+    # The Send of a coflow that has not resumed can last until the deadline of the others.
+    with ThreadPoolExecutor(len(specs)) as executor:
+        list(executor.map(send_flow, specs))
     require_condition(payloads, "0.3.0 has resumed no coflow")
     upgrades.start_new_release(confirms_rollback=True, delay=max(0, deadline - time.monotonic()))
     results = [upgrades.check_flow(RECEIVER, *entry) for entry in payloads.items()]

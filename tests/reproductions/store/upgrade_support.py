@@ -61,7 +61,7 @@ class Upgrades:
     def send_flow(self, spec, sender):
         """Sends flow 0 to the lead, and returns the acknowledged bytes."""
         payload = make_payload(spec, 0, 50_000)
-        path = self.cluster.directory / "source"
+        path = self.cluster.directory / f"source-{hash(spec):x}"
         path.write_bytes(payload)
         sent = self.cluster.run_command(sender, "send", spec, 0, path)
         require_condition(sent.returncode == 0, f"send: {sent.stderr}")
