@@ -10,9 +10,10 @@ fails as refused.
 
 **Cause.** The last id released the whole holding, and a released holding refuses the list.
 
-**Fix.** A holding of a `finish_late` coflow stays sealed until it has an outcome, and is released then.
+**Fix.** A holding that was sealed before its release keeps a view, which reports it as synced to each incarnation of the lead.
+The first fix deferred the release until the outcome, which blocked drains and kept the storage.
 
-**Cost.** Its storage is freed only then.
+**Cost.** That view queries a silent lead for as long as the coflow can run.
 
-**Tests.** `EndedCoflowTest.ReleasesOfAllSingleFlowsLetTheCoflowFinishLate`, which failed without the fix. Script:
-`history/release_of_last_flow_fails_late_coflow`.
+**Tests.** `EndedCoflowTest.ReleasesOfAllSingleFlowsLetTheCoflowFinishLate`, which failed without the fix. Scripts:
+`history/release_of_last_flow_fails_late_coflow`, `history/released_late_flows_block_drain`.

@@ -9,9 +9,9 @@ Severity: other
 
 **Cause.** The watchers took `missed` for the end of the coflow.
 
-**Fix.** They name the host until the outcome is final.
+**Fix.** They name the host until the outcome is final. The CLI prints both warnings; at first it omitted that of the miss.
 
 **Cost.** None.
 
-**Tests.** `EndedCoflowTest.CoflowThatFinishesLateNamesASilentReceiverOnce`, which failed without the fix. Script:
-`history/late_coflow_hides_lost_receiver`.
+**Tests.** `EndedCoflowTest.CoflowThatFinishesLateNamesASilentReceiverOnce`, which failed without the fix. Scripts:
+`history/late_coflow_hides_lost_receiver`, `history/unreachable_receiver_hides_miss`.

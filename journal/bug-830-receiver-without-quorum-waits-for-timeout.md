@@ -9,9 +9,11 @@ Severity: other
 
 **Cause.** Only on the lead did the catch-up limit the wait, and a host with a restored holding does not query the lead.
 
-**Fix.** The catch-up limits the wait for any restored holding.
+**Fix.** The catch-up limits the wait if the disk has the ending, and otherwise the host asks the lead. The first fix limited it for
+any restored holding, which failed reads of running coflows.
 
-**Cost.** Such a request for a running coflow also fails with `unavailable` if the catch-up takes over 10 s.
+**Cost.** None.
 
-**Tests.** `EndedCoflowTest.RestartedReceiverWithoutAQuorumFailsBeforeTheDeadline`. Script:
-`history/receiver_without_quorum_waits_for_timeout`.
+**Tests.** `EndedCoflowTest.RestartedReceiverWithoutAQuorumFailsBeforeTheDeadline`, which was not seen to fail without the
+fix, and `EndedCoflowTest.ReadOfARunningCoflowOutlastsALongCatchUp`. Scripts: `history/receiver_without_quorum_waits_for_timeout`,
+`history/restart_fails_read_of_running_coflow`.

@@ -22,12 +22,12 @@ WarningPrinter::WarningPrinter(const CoflowSpec& spec, const Output& output,
 void WarningPrinter::HandleUpdate(const StatusUpdate& update) {
   is_at_risk_held_ = update.at_risk && !IsTerminal(update.status);
   if (IsFinalUpdate(spec_, update)) return;
+  if (update.status == Status::kMissed && !std::exchange(has_reported_miss_, true))
+    PrintWarning("missed its deadline and is finishing late");
   if (update.unreachable_host != kUnknownHost) {
     is_at_risk_held_ = false;
     PrintWarning(
         fmt::format("is at risk: the receiver with id {} is unreachable", update.unreachable_host));
-  } else if (update.status == Status::kMissed) {
-    PrintWarning("missed its deadline and is finishing late");
   } else if (update.at_risk) {
     ReleaseHeldWarning();
   } else if (update.status == Status::kDemoted) {

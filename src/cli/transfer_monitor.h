@@ -27,6 +27,7 @@ class WarningPrinter {
   const std::shared_ptr<ProgressDisplay> progress_;
   const Time release_time_;
   std::atomic<bool> is_at_risk_held_ = false;
+  bool has_reported_miss_ = false;
 };
 
 // Shows this host's progress in a coflow, and announces on stderr that its deadline is in doubt.

@@ -79,6 +79,21 @@ TEST_F(EndedCoflowTest, RestartedReceiverWithoutAQuorumFailsBeforeTheDeadline) {
   EXPECT_THAT(ReadVerified(coflow, 1, 1000), testing::ElementsAre(0));
 }
 
+TEST_F(EndedCoflowTest, ReadOfARunningCoflowOutlastsALongCatchUp) {
+  Start({.host_count = 2});
+  Coflow coflow = Create(0, {.timeout = 600s, .flows = {{0, 1, 0}, {1, 1, 0}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 1000);
+  const Log read = GetHost(1).Submit(ReadRequest{coflow.spec});
+  cluster->RunFor(3s);
+  GetHost(0).Kill();
+  Restart(1);
+  cluster->RunFor(13s);
+  ASSERT_TRUE(GetHost(0).Start());
+  Send(coflow, coflow.flows[1], 1000);
+  EXPECT_EQ(GetError(read), std::nullopt);
+}
+
 TEST_F(EndedCoflowTest, RestartedReceiverAnswersARepeatedSendUntilTheDeadline) {
   Coflow coflow = Launch(0, {.timeout = 300s, .flows = {{0, 2, 1}}}, 1000);
   ExpectOnTime(coflow);
@@ -122,6 +137,12 @@ TEST_F(EndedCoflowTest, ReleasesOfAllSingleFlowsLetTheCoflowFinishLate) {
     for (const FlowId id : {0, 1})
       ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {id}})), std::nullopt);
     if (restarts_receiver) Restart(4);
+    EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec, {}, true})),
+              ErrorCode::kNotFound);
+    EXPECT_EQ(GetHost(4).GetMetrics().inbound_coflows, 0U);
+    dropped_count = 0;
+    DropFrames<ReportFrame>(4,
+                            [](const auto& frame) { return frame.state.synced_flow_count == 2; });
     ASSERT_TRUE(GetHost(0).Start());
     cluster->RunFor(3s);
     EXPECT_EQ(GetError(Send(coflow, coflow.flows[2], 1000)), std::nullopt);

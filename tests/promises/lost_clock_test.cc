@@ -62,6 +62,24 @@ TEST_F(LostClockTest, RebootedLeadRemembersASuccessUntilItsDeadline) {
   EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
 }
 
+TEST_F(LostClockTest, RequestsOutlastAWaitForAClockThatEndsAfterTheDeadline) {
+  for (const bool finish_late : {false, true}) {
+    SCOPED_TRACE(finish_late);
+    StartCluster(7);
+    Coflow coflow = Create(0, {.timeout = 20s, .finish_late = finish_late, .flows = {{0, 4, 5}}});
+    Open(coflow);
+    const Log read = GetHost(4).Submit(ReadRequest{coflow.spec});
+    const Log watch = GetHost(6).Submit(WatchRequest{coflow.spec});
+    cluster->RunFor(17s);
+    LoseHost(3);
+    RebootHosts({0, 1, 2});
+    EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)),
+              finish_late ? std::nullopt : std::optional(ErrorCode::kMissed));
+    EXPECT_EQ(GetError(read), std::nullopt);
+    EXPECT_EQ(GetError(watch), std::nullopt);
+  }
+}
+
 TEST_F(LostClockTest, CoflowMissesOnceThatWitnessIsLost) {
   Coflow coflow = OpenCoflow(3600s);
   LoseHost(3);

@@ -217,8 +217,7 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
       manifest.SetFlowState(*flow, FlowState::kReleased);
     }
   }
-  // A released holding would refuse the list of a restarted lead, and so fail a running coflow.
-  if (holding.AreAllFlowsReleased() && (!holding.spec.finish_late || holding.HasOutcome())) {
+  if (holding.AreAllFlowsReleased()) {
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
   NoteChange(holding.key);
@@ -334,6 +333,7 @@ void Inventory::HandleExpiry(Holding& holding) {
   }
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
+  if (holding.spec.finish_late) NoteChange(holding.key);
   holdings_.erase(CoflowKey{holding.key});
 }
 

@@ -20,7 +20,8 @@ Readers::Operation::Operation(Readers& readers, Kind request_kind, ViewRef coflo
 
 Readers::Operation& Readers::AddOperation(RequestHandle handle, Kind kind, const ViewRef& view) {
   // The lead contacts a receiver by itself, unless the coflow is over or its lead has restarted.
-  if (view->GetState() == ViewState::kIdle && inventory_.FindHolding(view->key) == nullptr &&
+  if (view->GetState() == ViewState::kIdle &&
+      (inventory_.FindHolding(view->key) == nullptr || !inventory_.IsKnown(view->key)) &&
       !view->host_state.list_index && !view->host_state.is_watching) {
     view->QueryLeadAfter(std::min<Duration>(view->spec.timeout, kMaxListWait));
   }
@@ -107,9 +108,13 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   const CoflowView& view = *operation.view;
   Holding* holding = inventory_.FindHolding(view.key);
   const bool has_ended = holding != nullptr && holding->HasOutcome();
+  const auto has_recorded_end = [&] {
+    const auto fact = facts_.ReadFact<ReceiverFact>({view.key, FactKind::kReceiver, 0});
+    return fact && (fact->is_released || fact->outcome.IsFinal(view.spec));
+  };
   // A restarted lead or receiver has the outcome only after its catch-up, so that limits the wait.
   const bool is_recovering = !inventory_.IsKnown(view.key) &&
-                             (holding != nullptr || (view.spec.lead == services_.options.host &&
+                             (has_recorded_end() || (view.spec.lead == services_.options.host &&
                                                      !IsCurrentLead(services_, view.spec)));
   if (!has_ended && view.GetState() < ViewState::kLeadSilent &&
       !view.IsMoved(services_.options.host) && !is_recovering) {

@@ -59,6 +59,28 @@ void Receiver::RefuseReleasedCoflow(const Holding& holding) {
   }
 }
 
+// A running coflow needs nothing more of a holding that was sealed before its release. The view
+// reports that to each incarnation of the lead.
+void Receiver::UpdateReleasedView(CoflowKey key) {
+  const Holding* holding = layers_.inventory.FindHolding(key);
+  if (holding == nullptr || holding->state != HoldingState::kReleased || !holding->was_sealed ||
+      !holding->spec.finish_late || !CanResume(holding->spec) || holding->is_moved ||
+      holding->outcome.is_lead_lost || holding->outcome.IsFinal(holding->spec)) {
+    released_views_.erase(key);
+    return;
+  }
+  const auto [entry, is_new] = released_views_.try_emplace(key);
+  if (!is_new) return;
+  entry->second = layers_.follower.GetView(holding->spec, key, holding->outcome.GetStatuses());
+  layers_.facts.WaitUntilCommitted(kLazyDelay, [reference = std::weak_ptr(entry->second),
+                                                flow_count = holding->digest.flow_count] {
+    if (const ViewRef view = reference.lock()) {
+      view->host_state.synced_flow_count = flow_count;
+      view->QueryLead();
+    }
+  });
+}
+
 // A closed holding has no view, but can still lack the final outcome.
 void Receiver::HandleStatus(HostId peer, const StatusFrame& frame) {
   const Holding* holding = FindClosedHolding(frame.key);
@@ -72,7 +94,12 @@ void Receiver::HandleStatus(HostId peer, const StatusFrame& frame) {
 void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
   if (peer != frame.spec.lead) return;
-  if (const Holding* holding = FindClosedHolding(key)) return RefuseReleasedCoflow(*holding);
+  if (const Holding* holding = FindClosedHolding(key)) {
+    const auto view = released_views_.find(key);
+    return view != released_views_.end() && frame.flow_count == holding->digest.flow_count
+               ? view->second->QueryLead()
+               : RefuseReleasedCoflow(*holding);
+  }
   if (!CreateCoflow(key, &frame.spec)) return;
   UpdateCoflow(key, [&](ReceivedCoflow& coflow) { coflow.HandleList(frame); });
 }
@@ -119,6 +146,7 @@ void Receiver::RevokeCopy(HostId peer, CoflowKey key, FlowId flow_id) {
 }
 
 void Receiver::HandleChange(CoflowKey key) {
+  UpdateReleasedView(key);
   const Holding* holding = layers_.inventory.FindHolding(key);
   if (holding != nullptr && holding->state != HoldingState::kRestored && !holding->HasOutcome()) {
     CreateCoflow(key, nullptr);

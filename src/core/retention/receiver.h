@@ -46,11 +46,13 @@ class Receiver {
   // The holding, if it takes no more flows.
   [[nodiscard]] const Holding* FindClosedHolding(CoflowKey key) const;
   void RefuseReleasedCoflow(const Holding& holding);
+  void UpdateReleasedView(CoflowKey key);
 
   NodeServices& services_;
   const ReceiverLayers layers_;
   ReceiveLimits limits_;
   std::vector<Proposal> proposals_;
+  std::map<CoflowKey, ViewRef> released_views_;  // See UpdateReleasedView.
   std::map<CoflowKey, ReceivedCoflow> coflows_;
 };
 

@@ -263,6 +263,14 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
   const bool is_recovering = recovery_cursor_ && !IsCurrentLead(services_, spec);
   Outcome outcome{.is_lead_lost = !is_recovering || !CanResume(spec), .is_unknown = !is_recovering};
   if (is_recovering && CanResume(spec)) RelayReportedOutcome(spec, frame, outcome);
+  // After the catch-up it is certain to decide, so a wait for a clock must not count as silence.
+  // Without `query_time`, nobody takes `outcome` for the current status.
+  if (is_recovering && CanResume(spec) && facts_.IsCaughtUp()) {
+    return transmitter_.Post(peer, StatusFrame{.key = frame.key,
+                                               .outcome = outcome,
+                                               .time_left = spec.timeout,
+                                               .is_deadline_lost = true});
+  }
   transmitter_.Post(
       peer, StatusFrame{.key = frame.key, .outcome = outcome, .query_time = frame.query->time});
 }

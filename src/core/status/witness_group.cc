@@ -255,7 +255,9 @@ bool WitnessGroup::RequestClocks() {
     return !IsEligible(host) || (link != nullptr && link->state != WitnessState::kOpening);
   };
   return std::ranges::all_of(former_witnesses_, has_responded) &&
-         std::ranges::all_of(ListVoters(GetWitnessSet().current), has_responded);
+         std::ranges::all_of(
+             former_witnesses_.empty() ? ListVoters(GetWitnessSet().current) : GetWitnesses(),
+             has_responded);
 }
 
 std::string WitnessGroup::DescribeQuorum() const {

@@ -72,8 +72,8 @@ class WitnessGroup {
   // Each witness counts as lagging until it has responded again.
   void ConfirmWitnesses();
   // A deputy may have replaced the witnesses on whose clocks a deadline is recorded. Keeps links to
-  // those that this host's disk named, for host_loss_timeout. Returns true once they and all voters
-  // have sent a reading of their clocks.
+  // those that this host's disk named, for host_loss_timeout. Returns true once they and the
+  // witnesses, or after an empty disk all voters, have sent a reading of their clocks.
   bool RequestClocks();
   // The owner calls this when it stops merging. From then on it overwrites the replicas, so it
   // resigns if one has a later version that it has not written itself.
