@@ -22,6 +22,11 @@ success that it has forgotten, and commits it before it forgets. A later one com
 but only if a read quorum of its witnesses has run since an earlier incarnation, which excludes restored backups. That miss has no
 decision, because either may have been announced.
 
+As stated, that design can erase a complete coflow, so it was rejected. If the lead and its witnesses return to backups from before a
+success, the first incarnation decides nothing, but the next one finds witnesses that have run since the first. Its miss then
+expires the flows of a receiver that has not learned the success. A success that 0.5.0 has forgotten has no recorded rank either, and the
+miss would make a sender that repeats its `Send` erase its copy.
+
 A shed coflow is missed when its spec is created, so every watch of it starts after its end, and such a watch gets only
 the ending for any coflow. A `demoted` could follow the `missed` that another process of the job has seen; see
 [shedding-in-the-spec.md](shedding-in-the-spec.md).

@@ -12,4 +12,8 @@ Severity: other
 **No fix was built.** A vote that is not synced would let two daemons of one host commit. The log's allocated reserve could hold a few votes,
 but they would have to overtake blocked records, and the core counts only a prefix of the log as durable.
 
+Votes alone would not suffice. The owner goes on writing facts while its witnesses refuse them, and its catch-up must commit every
+fact that differs, so no fixed reserve covers it. A fix needs a `Read` that precedes the catch-up, after a read quorum has shown that
+it has no newer version of that coflow's facts. That was not built either, and a `Release` would still fail.
+
 **Tests.** `tests/reproductions/history/filled_witnesses_block_restart.py`, expected to fail.
