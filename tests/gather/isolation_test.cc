@@ -104,6 +104,22 @@ TEST_F(GatherIsolationTest, DeadOptionalLeafShedsNoRootGather) {
   EXPECT_EQ(GetLeadMetrics().gathers_completed, 1500);
 }
 
+TEST_F(GatherIsolationTest, RareReorderingIsNoOverloadedUplink) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Start({.host_count = 4, .seed = seed, .fabric = {.link_mbps = 1000}});
+    for (HostId host = 0; host < 4; ++host)
+      cluster->GetFabric().SetImpairments(host, {.reordering = 0.05, .reorder_delay = 5ms});
+    const GatherRequest request{
+        .timeout = 300ms, .shards = MakeShards(3), .requests = {MakeTestPayload(0, 33'000)}};
+    for (int count = 0; count < 1000; ++count) {
+      RunGather(request);
+      cluster->RunFor(20ms);
+      calls.clear();
+    }
+    EXPECT_EQ(GetLeadMetrics().gathers_demoted, 0) << "seed " << seed;
+  }
+}
+
 TEST_F(GatherIsolationTest, OtherRequestsDoNotDelayTheDeadlineOfALargeOne) {
   Start({.host_count = 2, .fabric = {.link_mbps = 10}});
   const Time deadline = cluster->GetHost(1).GetLocalTime() + 1500ms;

@@ -4,6 +4,8 @@ namespace coflow {
 namespace {
 
 constexpr size_t kMaxFirstCopyCount = 8;
+constexpr double kMaxUnconfirmedRise = 1;
+constexpr int kRiseConfirmationCount = 3;
 
 }  // namespace
 
@@ -49,6 +51,14 @@ void UplinkMonitor::RecordGrant(uint64_t size, bool is_resend) {
 }
 
 void UplinkMonitor::AddSample(double fill) {
+  // Until the estimate of the path had followed a fall of its rate, its queue seemed to be
+  // upstream.
+  const std::optional<double> path_mbps = capacity_.GetPathMbps();
+  const std::optional<double> previous_mbps = std::exchange(path_mbps_, path_mbps);
+  if (path_mbps && previous_mbps > *path_mbps * kPortTuning.path.max_sample_ratio) {
+    mean_fill_ = 0;
+    last_fills_ = {};
+  }
   if (std::abs(fill) > kPortTuning.uplink.long_queue_fill) {
     long_queue_expiry_ = services_.now + (fill > 0 ? kPortTuning.uplink.sample_lifetime : 0s);
   }
@@ -60,9 +70,20 @@ void UplinkMonitor::AddSample(double fill) {
   const auto [low, high] = std::minmax(last_fills_[0], last_fills_[1]);
   mean_fill_ += kPortTuning.uplink.fill_sample_weight * (std::clamp(fill, low, high) - mean_fill_);
   last_fills_ = {last_fills_[1], fill};
-  level_ = std::clamp(level_ + kPortTuning.uplink.level_gain *
-                                   (fill - kPortTuning.uplink.target_fill) * elapsed.count(),
-                      0.0, kPortTuning.uplink.max_overload_level);
+  double rise =
+      kPortTuning.uplink.level_gain * (fill - kPortTuning.uplink.target_fill) * elapsed.count();
+  // Rare reordering delays single probes, and references too seldom to be known as jitter.
+  if (fill <= kPortTuning.uplink.target_fill) {
+    missing_confirmation_count_ = 0;
+  } else if (missing_confirmation_count_ > 0) {
+    unconfirmed_rise_ += rise;
+    rise = --missing_confirmation_count_ == 0 ? unconfirmed_rise_ : 0;
+  } else if (rise > kMaxUnconfirmedRise) {
+    missing_confirmation_count_ = kRiseConfirmationCount;
+    unconfirmed_rise_ = std::exchange(rise, 0);
+  }
+  is_confirmation_due_ = missing_confirmation_count_ > 0;
+  level_ = std::clamp(level_ + rise, 0.0, kPortTuning.uplink.max_overload_level);
   if (fill > kPortTuning.uplink.target_fill) queue_time_ = services_.now;
 }
 
@@ -83,6 +104,7 @@ bool UplinkMonitor::CheckDemotedRoom() {
 }
 
 bool UplinkMonitor::TakeProbeRequest() {
+  if (std::exchange(is_confirmation_due_, false)) return true;
   return std::exchange(is_probe_due_, false) && jitter_ > Duration::zero() &&
          services_.now >= sample_time_ + kPortTuning.uplink.max_fill_sample_age / 2;
 }

@@ -41,7 +41,8 @@ class UplinkMonitor {
   // Whether the uplink has bandwidth left for demoted queries; if not, schedules a Poll.
   bool CheckDemotedRoom();
   // Probes are spaced by received bytes, so a port that withholds its grants gets no samples, and
-  // would keep a level that only jitter has caused. Returns true if it must therefore probe now.
+  // would keep a level that only jitter has caused. Returns true if it must probe now, for that
+  // reason or to confirm a sample.
   bool TakeProbeRequest();
 
  private:
@@ -63,8 +64,13 @@ class UplinkMonitor {
   absl::InlinedVector<FirstCopy, 8> first_copies_;
   std::array<double, 2> last_fills_{};
   double mean_fill_ = 0;
-  Duration jitter_{};  // A decaying maximum of the delays of the references.
+  std::optional<double> path_mbps_;  // At the last sample.
+  Duration jitter_{};                // A decaying maximum of the delays of the references.
   double level_ = 0;
+  // A large rise by one sample, which counts only if the next ones meet a queue too.
+  double unconfirmed_rise_ = 0;
+  int missing_confirmation_count_ = 0;
+  bool is_confirmation_due_ = false;
   Time sample_time_;
   Time queue_time_;                       // Of the last sample that raised the level.
   Time long_queue_expiry_ = Time::min();  // Resends count until then.
