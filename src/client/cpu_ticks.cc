@@ -23,4 +23,13 @@ CpuTicks ReadCpuTicks() {
   return ParseCpuTicks(file);
 }
 
+// The fields are the time on a CPU and the time on a run queue, in nanoseconds, and a count.
+Duration ReadRunQueueTime() {
+  std::ifstream file("/proc/thread-self/schedstat");
+  int64_t run_time_ns = 0;
+  int64_t wait_time_ns = 0;
+  file >> run_time_ns >> wait_time_ns;
+  return std::chrono::nanoseconds(wait_time_ns);
+}
+
 }  // namespace coflow

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <istream>
 
+#include "base/units.h"
+
 namespace coflow {
 
 // The time of all CPUs since the boot, in the ticks of /proc/stat.
@@ -15,5 +17,7 @@ struct CpuTicks {
 CpuTicks ParseCpuTicks(std::istream& stat);
 // Zero if /proc/stat is unreadable.
 CpuTicks ReadCpuTicks();
+// For how long the calling thread has waited for a CPU in total; 0 if the kernel does not say.
+Duration ReadRunQueueTime();
 
 }  // namespace coflow

@@ -134,7 +134,8 @@ void StandbyNotifier::LockCallbackMutex(const void* client) {
 StandbyNotifier::StandbyNotifier()
     : loop_lateness_(kLatenessHalfLife),
       standby_lateness_(kStandbyLatenessHalfLife),
-      steal_lateness_(kLatenessHalfLife) {
+      steal_lateness_(kLatenessHalfLife),
+      run_queue_lateness_(kLatenessHalfLife) {
   cpu_set_t allowed_cpus{};
   sched_getaffinity(0, sizeof allowed_cpus, &allowed_cpus);
   const size_t standby_count = std::clamp<size_t>(CPU_COUNT(&allowed_cpus), 1, kStandbyCount);
@@ -186,6 +187,18 @@ void StandbyNotifier::HandleExpiredTimer(std::weak_ptr<Watcher> reference) {
     }
   }
   due_watchers_.Push(std::move(reference));
+}
+
+// A standby preempts other threads, but the job's thread that awaits the notice cannot. It waits
+// for a CPU as the I/O thread does, so no standby covers that part of the lateness.
+void StandbyNotifier::AddLoopSample(Time now, Duration lateness,
+                                    Duration (*read_run_queue_time)()) {
+  constexpr Duration kMinMeasuredLateness = std::chrono::milliseconds(2);
+  loop_lateness_.AddSample(now, lateness);
+  const Duration previous_time = run_queue_time_;
+  if (lateness >= kMinMeasuredLateness)
+    run_queue_time_ = std::max(previous_time, read_run_queue_time());
+  run_queue_lateness_.AddSample(now, std::min(lateness, run_queue_time_ - previous_time));
 }
 
 void StandbyNotifier::SampleStealTime(Time now) {

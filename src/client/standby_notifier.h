@@ -86,10 +86,12 @@ class StandbyNotifier {
   static bool IsInCallback();
 
   // The I/O thread calls it for each of its timers.
-  void AddLoopSample(Time now, Duration lateness) { loop_lateness_.AddSample(now, lateness); }
+  void AddLoopSample(Time now, Duration lateness,
+                     Duration (*read_run_queue_time)() = ReadRunQueueTime);
   [[nodiscard]] TimerLateness GetTimerLateness() const {
     return {loop_lateness_.GetLateness(),
-            std::max(standby_lateness_.GetLateness(), steal_lateness_.GetLateness())};
+            std::max({standby_lateness_.GetLateness(), steal_lateness_.GetLateness(),
+                      run_queue_lateness_.GetLateness()})};
   }
 
  private:
@@ -129,11 +131,14 @@ class StandbyNotifier {
   std::mutex callback_mutex_;
   std::shared_ptr<const Suspension> suspension_;
   std::condition_variable suspension_end_;
-  bool is_locked_by_loop_ = false;  // Used only by the I/O thread.
+  // Used only by the I/O thread.
+  bool is_locked_by_loop_ = false;
+  Duration run_queue_time_{};
 
   LatenessEstimator loop_lateness_;
   LatenessEstimator standby_lateness_;
   LatenessEstimator steal_lateness_;
+  LatenessEstimator run_queue_lateness_;
   // Used only by the first standby.
   CpuTicks cpu_ticks_;
   Time next_steal_time_;

@@ -179,5 +179,17 @@ TEST(LatenessEstimatorTest, StealTimeImpliesALimitedLateness) {
   EXPECT_EQ(EstimateStealLateness(ticks, {}), 0ms);
 }
 
+TEST(RunQueueGuardTest, OnlyAWaitForACpuWidensTheGuardBeyondAQuarter) {
+  const Time now(1h);
+  StandbyNotifier notifier;
+  const auto get_guard = [&] {
+    return now + 100ms - ComputeNoticeTime(now, 100ms, now + 100ms, notifier.GetTimerLateness());
+  };
+  notifier.AddLoopSample(now, 20ms, [] { return Duration::zero(); });
+  EXPECT_EQ(get_guard(), 25ms);
+  notifier.AddLoopSample(now, 20ms, [] { return Duration(1s); });
+  EXPECT_EQ(get_guard(), 40ms);
+}
+
 }  // namespace
 }  // namespace coflow
