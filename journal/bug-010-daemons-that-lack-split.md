@@ -1,6 +1,8 @@
 # K10: Daemons that lack CPU time split a priority for over 200 ms
 
-Status: open
+Status: partly fixed
+Severity: other
+Remaining: A sender that `Open` did not list still learns of a demotion only from its receiver, however slow that is.
 
 **Found by** the checks of releases 0.2.0 and 0.5.0.
 
@@ -8,10 +10,14 @@ Status: open
 script one receiver runs at nice 19 beside a busy loop while the lead restarts, and a split lasted 612 ms. One split of 209 ms
 on 250 VMs has no diagnosis. Data and statuses are not affected.
 
-**Cause**: A sender learns of a demotion from its receiver. A receiver that rarely runs needs several turns to get the lead's
-status, and probably grants bytes at the normal priority in each of them; that was not traced.
+**Cause**: A sender learned of a demotion only from its receiver. A receiver that rarely runs needs several turns for the handshake with a
+restarted lead and for its status.
 
-**Fix**: None has been attempted. A receiver could stop granting while its last status from the lead is old, which would add a
-query to the lead for each coflow and interval.
+**Fix**: If a receiver has not acknowledged a demotion after 100 ms, the lead itself tells that receiver's listed senders. A daemon
+that gets no CPU time can still take longer to read it.
 
-**Tests**: `tests/reproductions/status/starved_receiver_priority_split.py`, expected to fail. It depends on timing.
+**Cost**: One Status frame and its acknowledgement for each sender of a slow or dead receiver.
+
+**Tests**: `SlowRelayTest`, whose two tests failed without the fix. `LeadPriorityTest` now drops these frames, so that it still tests the
+receiver's relay. `status/starved_receiver_priority_split` held in 3 of 3 runs, but also in 2 of 2 without the fix, so it is no evidence.
+`status/unlisted_sender_priority_split` is the same with an unlisted sender. It is expected to fail, depends on timing, and has not been seen to fail.

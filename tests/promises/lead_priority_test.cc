@@ -13,7 +13,8 @@ class LeadPriorityTest : public ScenarioTest {
     cluster->GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       if (datagram.has_payload)
         (datagram.queue == kDemotedQueue ? demoted_time_ : normal_time_) = cluster->GetTime();
-      return true;
+      // Host 16 must learn the status from its receiver.
+      return datagram.source != 0 || datagram.destination != 16 || !HasFrame<StatusFrame>(datagram);
     });
   }
   void ExpectOnePrioritySoon() {

@@ -587,6 +587,22 @@ void LedCoflow::AnnounceTo(HostId host) {
                       ? Urgency::kBackground
                       : GetUrgency(spec_, end + services.options.outcome_timeout),
        .expiry = is_essential ? kNever : expiry});
+  if (announced_.HasLowPriority() && !announced_.IsFinal(spec_)) MonitorDemotion(host);
+}
+
+void LedCoflow::MonitorDemotion(HostId receiver) {
+  if (list_.is_sent_by_lead || !list_.receivers.contains(receiver)) return;
+  if (!demotion_relay_) {
+    demotion_relay_ = std::make_unique<DemotionRelay>(
+        GetServices(), lead_.announcer_, key_, list_, [this](HostId sender) {
+          if (announced_.IsFinal(spec_)) return;
+          const Time end = std::max(deadline_, GetServices().now + kBulkTimeout);
+          lead_.announcer_.AnnounceStatus(
+              sender, MakeStatusFrame(sender),
+              {.send_delay = kPacedDelay, .urgency = Urgency{end}, .expiry = end});
+        });
+  }
+  demotion_relay_->AddReceiver(receiver);
 }
 
 bool LedCoflow::IsFlowCountPending(HostId host) const {

@@ -14,6 +14,7 @@
 #include "core/outcome_record.h"
 #include "core/port/load_shedder.h"
 #include "core/status/deadline_record.h"
+#include "core/status/demotion_relay.h"
 #include "core/status/flow_list.h"
 #include "core/status/flow_list_facts.h"
 #include "core/status/peer_monitor.h"
@@ -145,6 +146,7 @@ class LedCoflow {
   void AnnounceMoves();
   void AnnounceToWatchers();
   void AnnounceTo(HostId host);
+  void MonitorDemotion(HostId receiver);
   // Whether flows were moved to `host`, and a StatusFrame cannot have their count yet. It then
   // answers no query, because `host` would take its shorter list for the current one.
   [[nodiscard]] bool IsFlowCountPending(HostId host) const;
@@ -199,6 +201,7 @@ class LedCoflow {
   bool is_deadline_lost_ = false;  // Every clock that had it is gone.
   DeadlineRecord deadline_record_;
   Timer clock_timer_;
+  std::unique_ptr<DemotionRelay> demotion_relay_;
 };
 
 }  // namespace coflow
