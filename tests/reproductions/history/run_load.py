@@ -687,6 +687,8 @@ async def run_load(cluster, options):
         not (cluster.uses_loop_devices and options.use_disk), "power faults exclude --use-disk"
     )
     cluster.daemon_path = options.daemon or cluster.daemon_path
+    if options.separate_clocks:
+        cluster.clock_random = random.Random(f"{options.seed}/clocks")
     await cluster.start_cluster(options.host_count, **json.loads(options.settings))
     load = Load(cluster, options)
     load.start_task(load.generate_arrivals(options.stored_rate, load.run_stored_coflow))
@@ -746,6 +748,11 @@ if __name__ == "__main__":
         nargs="+",
         choices=NODE_FAULTS + LINK_FAULTS + EXCLUSIVE_FAULTS + POWER_FAULTS,
         default=NODE_FAULTS + LINK_FAULTS + ["empty-disk", "old-disk"] * 2,
+    )
+    parser.add_argument(
+        "--separate-clocks",
+        action="store_true",
+        help="give each host its own monotonic clock, which a power loss resets",
     )
     parser.add_argument("--max-fault-count", type=int, default=3)
     parser.add_argument(

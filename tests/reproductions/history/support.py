@@ -242,6 +242,7 @@ class Cluster:
         self.hosts, self.embedded_hosts, self.uids, self.settings = [], set(), [0], {}
         self.daemons, self.jobs, self.expected_exits, self.monitors = {}, {}, set(), []
         self.clock_offsets, self.storeless_hosts = {}, set()
+        self.clock_random = None  # If set, each new host and each power loss gets a new clock.
         self.writes_stamps = self.uses_loop_devices = False
         self.crashes = []
 
@@ -282,6 +283,8 @@ class Cluster:
         os.close(descriptor)
         await self.stop_node(host)
         await self.mount_disk(host)
+        if self.clock_random:
+            self.reset_clock(host, self.clock_random.randrange(5, 200))
 
     def open_log(self, host):
         return (self.output_directory / f"host{host}.log").open("a")
@@ -328,6 +331,8 @@ class Cluster:
         require(await self.wait_for_repair(60) == {}, "the cluster is not healthy after 60 s")
 
     async def start_host(self, host):
+        if self.clock_random:
+            self.reset_clock(host, self.clock_random.randrange(100, 10**6))
         for uid in self.uids:
             self.jobs[host, uid] = Job(self, host, uid)
         await self.mount_disk(host)
