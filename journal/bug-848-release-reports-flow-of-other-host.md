@@ -13,7 +13,7 @@ Severity: wrong answer
 flows first, releases those that the host has, and exits with `not_found`. A repeated release still succeeds.
 
 **Cost.** `--only` reads the flows once. With a daemon of 0.5.0, or once the host has released all its flows,
-it cannot tell, and succeeds.
+it cannot tell. It then succeeds, and says only that the host has none of them.
 
 **Tests.** `test_release_does_not_report_a_flow_that_the_host_has_never_had`. Script:
 `operations/release_reports_flow_of_other_host`.

@@ -20,14 +20,13 @@ Result<> CheckIsReceiver(const Connection& connection, const CoflowSpec& spec) {
                    connection.hosts.GetName(connection.client->GetHostId()), spec.id);
 }
 
-// Release also ignores the ids of flows that this host has never had.
-Result<> CheckReceivesFlows(Client& client, const CoflowSpec& spec,
-                            const std::vector<FlowId>& flow_ids) {
-  if (flow_ids.empty()) return {};
+// Release ignores the flows that this host has released or has never had, but a Read names one.
+std::optional<std::string> ExplainAbsentFlow(Client& client, const CoflowSpec& spec,
+                                             const std::vector<FlowId>& flow_ids) {
+  if (flow_ids.empty()) return std::nullopt;
   const auto read = client.Read(spec, flow_ids, {.use_readers = true});
-  if (read || !read.error().message.ends_with(kForeignFlowMessage)) return {};
-  return MakeError(ErrorCode::kNotFound, "{}; any others of --only that this host had are released",
-                   read.error().message);
+  if (read || read.error().code != ErrorCode::kNotFound) return std::nullopt;
+  return read.error().message;
 }
 
 class ReleaseCommand final : public CoflowCommand {
@@ -50,16 +49,20 @@ class ReleaseCommand final : public CoflowCommand {
     if (!flow_ids) return tl::unexpected(flow_ids.error());
     if (auto checked = CheckIsReceiver(connection, spec); !checked)
       return tl::unexpected(checked.error());
-    const Result<> received = CheckReceivesFlows(*connection.client, spec, *flow_ids);
-    const Result<> released = connection.client->Release(spec, *flow_ids);
-    return (released ? received : released).map([&] {
-      const std::string host = connection.hosts.GetName(connection.client->GetHostId());
-      output.PrintResult(
-          {{"id", spec.id}, {"host", host}, {"released", true}},
-          fmt::format("coflow {}: released {} on {}", spec.id,
-                      flow_ids->empty() ? "all flows" : "flows " + DescribeIds(*flow_ids), host));
-      return ExitCode::kSuccess;
-    });
+    const auto absence = ExplainAbsentFlow(*connection.client, spec, *flow_ids);
+    if (auto released = connection.client->Release(spec, *flow_ids); !released)
+      return tl::unexpected(released.error());
+    if (absence && absence->ends_with(kForeignFlowMessage)) {
+      return MakeError(ErrorCode::kNotFound,
+                       "{}; any others of --only that this host had are released", *absence);
+    }
+    const std::string host = connection.hosts.GetName(connection.client->GetHostId());
+    const std::string flows = flow_ids->empty() ? "all flows" : "flows " + DescribeIds(*flow_ids);
+    output.PrintResult({{"id", spec.id}, {"host", host}, {"released", true}},
+                       absence
+                           ? fmt::format("coflow {}: {} now has none of {}", spec.id, host, flows)
+                           : fmt::format("coflow {}: released {} on {}", spec.id, flows, host));
+    return ExitCode::kSuccess;
   }
 
   std::vector<std::string> only_;

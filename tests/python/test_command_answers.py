@@ -162,3 +162,5 @@ def test_release_does_not_report_a_flow_that_the_host_has_never_had(cluster, lea
     coflow_id = str(spec.id)
     for flow_ids, exit_code in [("2", 7), ("1", 0), ("1", 0), ("1-2", 7)]:
         assert cluster.run_cli(0, "release", coflow_id, "--only", flow_ids).returncode == exit_code
+    lead.release(spec)
+    assert "has none of flows 2" in cluster.run_cli(0, "release", coflow_id, "--only", "2").stdout
