@@ -37,6 +37,17 @@ class ReleaseQueue {
     return release_ids;
   }
 
+  // Removes the Releases that wait for the Read `request_id`, and returns their ids.
+  std::vector<uint64_t> TakeLaterReleases(const CoflowSpec& spec, uint64_t request_id) {
+    const Identity coflow = GetIdentity(spec);
+    std::vector<uint64_t> release_ids;
+    auto release = releases_.upper_bound({coflow, request_id});
+    for (; release != releases_.end() && release->first == coflow;
+         release = releases_.erase(release))
+      release_ids.push_back(release->second);
+    return release_ids;
+  }
+
  private:
   using Identity = std::tuple<CoflowId, HostId, BootId, uint64_t>;
   using Entry = std::pair<Identity, uint64_t>;  // With the request id.

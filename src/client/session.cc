@@ -26,6 +26,14 @@ bool IsWaitingForOutcome(const ClientRequest& request) {
          std::holds_alternative<ReadRequest>(request);
 }
 
+// The error of a Read after which another Read can still return flows.
+std::optional<ErrorCode> FindInconclusiveError(const NodeReply& reply) {
+  const auto* error = std::get_if<Error>(&reply);
+  if (error == nullptr || error->code == ErrorCode::kMissed || error->code == ErrorCode::kNotFound)
+    return std::nullopt;
+  return error->code;
+}
+
 Error MakeReconnectError(const ClientRequest& request, bool was_sent, Duration reconnect_timeout) {
   const bool reports_outcome = IsWatch(request) || std::holds_alternative<SendRequest>(request) ||
                                std::holds_alternative<CancelRequest>(request);
@@ -275,20 +283,30 @@ void ClientSession::RaiseAtRisk(Entry& entry) {
 }
 
 void ClientSession::Finish(RequestMap::iterator position, NodeReply reply) {
-  auto& [request_id, entry] = *position;
-  SetTimer(request_id, entry, kNever);
-  SendDeferredReleases(request_id & ~kRepetitionFlag, entry.request);
+  Entry& entry = position->second;
+  SetTimer(position->first, entry, kNever);
+  const uint64_t request_id = position->first & ~kRepetitionFlag;
+  const bool is_read = std::holds_alternative<ReadRequest>(entry.request);
+  std::optional<CoflowSpec> spec;
+  if (is_read || entry.is_deferred) spec = *FindSpec(entry.request);
+  const std::optional<ErrorCode> code = is_read ? FindInconclusiveError(reply) : std::nullopt;
   deliveries_.push_back({std::move(entry.handler), std::move(reply), std::move(entry.request)});
   requests_.erase(position);
+  if (!spec) return;
+  if (code) FailReleases(*spec, request_id, *code);
+  ResumeReleases(*spec, request_id);
 }
 
-void ClientSession::SendDeferredReleases(uint64_t finished_id,
-                                         const ClientRequest& finished_request) {
-  if (!std::holds_alternative<ReadRequest>(finished_request) &&
-      !std::holds_alternative<ReleaseRequest>(finished_request)) {
-    return;
+void ClientSession::FailReleases(const CoflowSpec& spec, uint64_t read_id, ErrorCode code) {
+  for (const uint64_t request_id : release_queue_.TakeLaterReleases(spec, read_id)) {
+    Finish(requests_.find(request_id),
+           MakeError(code, "nothing was released, because an earlier Read of coflow {} has failed",
+                     spec.id)
+               .value());
   }
-  const CoflowSpec& spec = *FindSpec(finished_request);
+}
+
+void ClientSession::ResumeReleases(const CoflowSpec& spec, uint64_t finished_id) {
   for (const uint64_t request_id : release_queue_.RemoveRequest(spec, finished_id)) {
     Entry& release = requests_.at(request_id);
     release.is_deferred = false;

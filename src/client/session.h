@@ -117,7 +117,8 @@ class ClientSession {
   bool RepeatFailedRead(Time now, RequestMap::iterator position);
   void RaiseAtRisk(Entry& entry);
   void Finish(RequestMap::iterator position, NodeReply reply);
-  void SendDeferredReleases(uint64_t finished_id, const ClientRequest& finished_request);
+  void ResumeReleases(const CoflowSpec& spec, uint64_t finished_id);
+  void FailReleases(const CoflowSpec& spec, uint64_t read_id, ErrorCode code);
   void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);
   void StartGuardTimer(uint64_t request_id, Entry& entry);
   void SetTimer(uint64_t request_id, Entry& entry, Time timeout);

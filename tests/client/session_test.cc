@@ -91,6 +91,18 @@ TEST_F(SessionTest, ReleaseWaitsForEveryRepetitionOfAnEarlierRead) {
   EXPECT_THAT(take_sent_ids(), ElementsAre(release_id));
 }
 
+TEST_F(SessionTest, ReleaseFailsWithAnEarlierReadUnlessTheCoflowIsMissed) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const uint64_t slow_read_id = Submit(ReadRequest{spec});
+  const uint64_t first_release_id = Submit(ReleaseRequest{spec});
+  const uint64_t refused_read_id = Submit(ReadRequest{spec});
+  Submit(ReleaseRequest{spec});
+  session_.HandleReply(kStart, refused_read_id, Error{ErrorCode::kUnavailable, "not yet"});
+  EXPECT_THAT(TakeReplies(), ElementsAre("unavailable", "unavailable"));
+  session_.HandleReply(kStart, slow_read_id, Error{ErrorCode::kMissed, "no flow list"});
+  EXPECT_THAT(transport_.sent_ids, ElementsAre(slow_read_id, refused_read_id, first_release_id));
+}
+
 TEST_F(SessionTest, DeferredReleaseThatHasFailedIsNeverSent) {
   const CoflowSpec spec = MakeSpec(kLocalHost, 60s);
   const uint64_t first_read_id = Submit(ReadRequest{spec});

@@ -79,6 +79,33 @@ def test_read_of_small_flows_respects_the_memory_limit(lead, senders, start_job)
     assert job.communicate(timeout=60)[0] == "10\n"
 
 
+def test_release_fails_with_a_read_that_lacks_memory(cluster, lead, senders, start_job):
+    spec = store_flows(lead, senders[0], [bytes(1 << 20)] * 120)
+    job = start_job(
+        """
+        import asyncio
+
+        async def read_and_release(spec, daemon_pid):
+            client = await coflow.AsyncClient.connect(sys.argv[1])
+            status = open("/proc/self/status").read()
+            limit = (int(re.search(r"VmData:\\s*(\\d+)", status)[1]) << 10) + (90 << 20)
+            resource.setrlimit(resource.RLIMIT_DATA, (limit, limit))
+            os.kill(daemon_pid, signal.SIGSTOP)
+            calls = client.read(spec), client.release(spec)
+            os.kill(daemon_pid, signal.SIGCONT)
+            for result in await asyncio.gather(*calls, return_exceptions=True):
+                print(type(result).__name__)
+
+        asyncio.run(read_and_release(coflow.Spec(sys.argv[2]), int(sys.argv[3])))
+        """,
+        spec,
+        cluster.get_process(0).pid,
+    )
+    assert job.communicate(timeout=60)[0].split() == ["ResourceExhaustedError"] * 2
+    assert len(lead.read(spec).flows) == 120
+    lead.release(spec)
+
+
 def test_read_below_16_mib_respects_the_memory_limit(lead, senders, start_job):
     spec = store_flows(lead, senders[0], [bytes(1 << 20)] * 15)
     job = start_job(
