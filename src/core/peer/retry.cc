@@ -40,6 +40,11 @@ void Retry::HandleTimeout() {
     timer_.Set(services.now + backlog);
   } else if (is_retransmission_ && peer_ != services.options.host) {
     limiter_.Add(*this);
+  } else if (const Time time =
+                 is_retransmission_ ? limiter_.ReserveLocalAttempt(urgency_) : services.now;
+             time > services.now) {
+    is_retransmission_ = false;
+    timer_.Set(time);
   } else {
     RunAttempt();
   }

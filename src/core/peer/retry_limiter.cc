@@ -58,6 +58,18 @@ Duration RetryLimiter::DrawBackoff(HostId peer, Urgency urgency, int attempt_cou
                                       GetLagAllowance(peer, urgency)));
 }
 
+// A local frame is never lost, so its retransmission only polls a role that is behind. Without a
+// limit, the polls of many waiting coflows would take the time that this role needs.
+Time RetryLimiter::ReserveLocalAttempt(Urgency urgency) {
+  constexpr Duration kInterval = 100us;
+  constexpr Duration kMaxDelay = 2s;  // A stopped retry does not return its reservation.
+  const Time now = services_.now;
+  if (now < urgency.end && urgency.end <= now + kBulkTimeout) return now;
+  local_attempt_time_ =
+      std::clamp(local_attempt_time_, now - kMaxRoundSize * kInterval, now + kMaxDelay) + kInterval;
+  return local_attempt_time_;
+}
+
 void RetryLimiter::Add(Retry& retry) {
   std::unique_ptr<Window>& window = windows_[retry.peer_];
   if (!window) window = std::make_unique<Window>(*this, retry.peer_);

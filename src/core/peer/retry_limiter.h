@@ -61,6 +61,8 @@ class RetryLimiter {
     Timer timer;
   };
 
+  // Returns the time for a retransmission to this host itself.
+  Time ReserveLocalAttempt(Urgency urgency);
   void Add(Retry& retry);
   void Remove(Retry& retry);
   void Serve(HostId peer, Window& window);
@@ -79,6 +81,7 @@ class RetryLimiter {
   // The peers that answered last, newest first. Their median lag is that of the fabric or of this
   // host, and holds for all peers; one slow peer does not change it.
   std::vector<std::pair<HostId, const Lag*>> recent_lags_;
+  Time local_attempt_time_ = Time::min();
   Lag common_lag_;
 };
 
