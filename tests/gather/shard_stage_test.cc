@@ -39,5 +39,18 @@ TEST_F(ShardStageTest, ReplyBehindAnotherGatherIsQueuedAtItsSender) {
   EXPECT_EQ(stage, FlowStage::kQueuedAtSender);
 }
 
+TEST_F(ShardStageTest, OnlyALongSilenceIsBlamedForAPartialReply) {
+  reply_size = 8'000'000;
+  for (const Duration pause_time : {50ms, 400ms}) {
+    Observation& seen = Launch({.timeout = 600ms, .shards = {{1}}});
+    cluster->RunFor(600ms - pause_time);
+    cluster->GetHost(1).Pause();
+    Finish(seen);
+    cluster->GetHost(1).Resume();
+    cluster->RunFor(5s);
+    EXPECT_EQ(stage, pause_time == 50ms ? FlowStage::kTransferring : FlowStage::kNoResponse);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

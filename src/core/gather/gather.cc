@@ -227,7 +227,10 @@ void Gather::HandleData(HostId peer, const DataFrame& frame) {
 
 void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
   InboundTransfer& transfer = shard.receiver->GetTransfer();
-  if (transfer.AcceptData(offset, bytes) > 0) shard.progress_stage = FlowStage::kTransferring;
+  if (transfer.AcceptData(offset, bytes) > 0) {
+    shard.progress_stage = FlowStage::kTransferring;
+    shard.progress_time = services_.now;
+  }
   shard.host = transfer.GetSender();
   shard.wait_time = std::max(shard.wait_time, services_.now);
   if (shard.reservation != PortWork{}) {
@@ -281,6 +284,7 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   if (frame.progress != CallProgress::kFailed) {
     const bool is_waiting = frame.progress == CallProgress::kWaiting;
     shard->progress_host = peer;
+    shard->progress_time = services_.now;
     shard->progress_stage = is_waiting                                ? FlowStage::kQueuedForWorker
                             : frame.is_port_uncontended               ? FlowStage::kTransferring
                             : frame.progress == CallProgress::kQueued ? FlowStage::kQueuedAtSender

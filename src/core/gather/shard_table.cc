@@ -6,8 +6,15 @@ namespace coflow {
 
 namespace {
 
+// Retries are frequent near the deadline, so a brief stall there must not hide a long transfer.
+bool WasMostlyTransferring(const Shard& shard) {
+  return shard.receiver &&
+         (shard.timeout_count <= 1 ||
+          shard.wait_time - shard.progress_time < (shard.wait_time - shard.start_time) / 8);
+}
+
 FlowStage GetShardStage(const Shard& shard) {
-  if (shard.receiver && shard.timeout_count <= 1) {
+  if (WasMostlyTransferring(shard)) {
     return shard.receiver->IsStalled() && shard.progress_stage == FlowStage::kQueuedAtSender
                ? FlowStage::kQueuedAtSender
                : FlowStage::kTransferring;
@@ -34,7 +41,7 @@ SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
   SlowFlow flow{.id = shard.index,
                 .sender = shard.host,
                 .stage = GetShardStage(shard),
-                .is_host_unreachable = shard.timeout_count > 2,
+                .is_host_unreachable = shard.timeout_count > 2 && !WasMostlyTransferring(shard),
                 .request_count = shard.request_count};
   if (shard.request_count > 0) flow.requested_after = shard.start_time - start_time;
   // Just before the deadline, the lead can leave a working replica for one that has never answered.

@@ -56,6 +56,7 @@ struct Shard {
   uint8_t timeout_count = 0;      // Since `host` was chosen or last responded; saturates.
   uint8_t mixed_reply_count = 0;  // Replies that were requested again after a checksum error.
   Time start_time;                // When `host` was sent the body.
+  Time progress_time;             // Of the last new bytes or CallProgressFrame.
   Time silence_time;              // When `host` was sent the first retry that it has not answered.
   Time wait_time;                 // When the wait for a response, or for more bytes, began.
   PortWork reservation;           // At the ingress port, for granted bytes that have not arrived.
