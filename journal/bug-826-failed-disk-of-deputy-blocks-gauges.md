@@ -14,5 +14,5 @@ return to 0.
 
 **Cost.** After a short write error of a deputy, its owner has no coordinator for about 12 s.
 
-**Tests.** `FailedDiskTest.AnotherWitnessBecomesTheDeputyOfARemovedHost`. Script:
+**Tests.** `FailedDiskTest.AnotherWitnessBecomesTheDeputyOfARemovedHost`, which failed without the fix. Script:
 `operations/failed_disk_of_deputy_blocks_gauges`.

@@ -14,6 +14,6 @@ any restored holding, which failed reads of running coflows.
 
 **Cost.** None.
 
-**Tests.** `EndedCoflowTest.RestartedReceiverWithoutAQuorumFailsBeforeTheDeadline`, which was not seen to fail without the
+**Tests.** `EndedCoflowTest.RestartedReceiverWithoutAQuorumFailsBeforeTheDeadline`, which failed without the
 fix, and `EndedCoflowTest.ReadOfARunningCoflowOutlastsALongCatchUp`. Scripts: `history/receiver_without_quorum_waits_for_timeout`,
 `history/restart_fails_read_of_running_coflow`.

@@ -9,7 +9,7 @@ Severity: wrong answer
 
 **Cause.** The lead sent its substitute for the lost deadline as `time_left`, and recorded it like a true one.
 
-**Fix.** The Status frame and the fact mark it as an upper bound, and the update then has no deadline.
+**Fix.** The Status frame and the fact mark the substitute, and the update then has no deadline.
 
 **Cost.** A trailing field in such a frame, which 0.5.0 ignores.
 

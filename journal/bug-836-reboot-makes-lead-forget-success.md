@@ -9,9 +9,11 @@ Severity: other
 
 **Cause.** A final outcome has its deadline only on the lead's clock, and the time of the restart replaced it.
 
-**Fix.** For a bulk coflow, the lead records the time of the restart plus the timeout.
+**Fix.** The lead records the time of the restart, and remembers the coflow for the whole timeout from then. The first fix omitted
+coflows that ended only after the reboot.
 
 **Cost.** Each reboot starts that period again, and writes one fact for each such coflow.
 
-**Tests.** `LostClockTest.RebootedLeadRemembersASuccessUntilItsDeadline`, which failed without the fix. Script:
+**Tests.** `LostClockTest.RebootedLeadRemembersASuccessUntilItsDeadline` and
+`LostClockTest.CoflowThatFinishesLateWithoutItsDeadlineIsRememberedUntilThen`, which failed without the fix. Script:
 `history/reboot_makes_lead_forget_success`.

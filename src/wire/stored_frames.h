@@ -170,7 +170,7 @@ struct StatusFrame {
   std::optional<Time> query_time;      // Of the last query that the lead has from the destination.
   std::optional<uint32_t> flow_count;  // The flows that the destination receives.
   std::optional<HostId> unreachable_receiver;
-  // Every clock with the deadline is gone, so `time_left` is only an upper bound.
+  // The lead has no clock with the deadline, so `time_left` is only a substitute.
   bool is_deadline_lost = false;
 
   template <typename Codec>

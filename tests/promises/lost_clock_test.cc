@@ -80,6 +80,18 @@ TEST_F(LostClockTest, RequestsOutlastAWaitForAClockThatEndsAfterTheDeadline) {
   }
 }
 
+TEST_F(LostClockTest, CoflowThatFinishesLateWithoutItsDeadlineIsRememberedUntilThen) {
+  Coflow coflow = Create(0, {.timeout = 300s, .finish_late = true, .flows = {{0, 4, 5}}});
+  Open(coflow);
+  cluster->RunFor(3s);
+  RebootHosts({0, 1, 2, 3});
+  ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
+  cluster->RunFor(350s);
+  EXPECT_EQ(GetError(GetHost(0).Submit(StatusRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
+}
+
 TEST_F(LostClockTest, CoflowMissesOnceThatWitnessIsLost) {
   Coflow coflow = OpenCoflow(3600s);
   LoseHost(3);

@@ -13,7 +13,7 @@ constexpr size_t kReceiversPerFact = 128;
 constexpr Duration kSuccessAckDelay = 2500ms;
 constexpr size_t kMaxFlowListFrameBytes = 700;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
-// An entry of LeadFact::deadline with this id marks the others as upper bounds.
+// An entry of LeadFact::deadline with this id marks the others as substitutes for a lost one.
 constexpr uint64_t kLostClockId = UINT64_MAX;
 
 }  // namespace
@@ -33,9 +33,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
     : LedCoflow(lead, fact.spec, key) {
   // If every clock that knew the deadline is gone, the coflow cannot be shown to be on time.
   const std::optional<Time> deadline = deadline_record_.RestoreDeadline(spec_, fact.deadline);
-  // A final outcome is remembered until after the latest possible deadline.
-  const bool needs_upper_bound = !deadline && CanResume(spec_) && fact.outcome.IsFinal(spec_);
-  deadline_ = deadline.value_or(GetServices().now + (needs_upper_bound ? spec_.timeout : 0s));
+  deadline_ = deadline.value_or(GetServices().now);
   is_deadline_lost_ =
       !deadline || std::ranges::count(fact.deadline, kLostClockId, &ClockTime::clock_id) > 0;
   decided_ = announced_ = fact.outcome;
@@ -54,7 +52,8 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   state_ = LeadState::kCommitting;
   if (!announced_.IsFinal(spec_)) announced_.Merge({.is_lead_lost = true, .is_unknown = true});
   if (announced_.IsSuccess()) ReadReceiverFacts();
-  if (needs_upper_bound) WriteFact();
+  // The next restart must not postpone the expiry again.
+  if (!deadline && CanResume(spec_) && decided_.IsFinal(spec_)) WriteFact();
   Finish();
   if (is_acknowledged_) return;
   for (const auto& [receiver, flows] : list_.receivers) AnnounceTo(receiver);
@@ -673,9 +672,10 @@ void LedCoflow::Finish() {
   // Releases before 0.6.0 kept the list in the lead's log.
   if (IsResumable() && !IsCurrentLead(services, spec_))
     lead_.log_.GetStore().Drop(MakeGroup(key_, GroupKind::kFlowList));
+  const Time latest_deadline = is_deadline_lost_ ? deadline_ + spec_.timeout : deadline_;
   // Repeated restarts must not keep a coflow forever.
   const Time end =
-      is_restored && !spec_.finish_late ? deadline_ : std::max(deadline_, services.now);
+      is_restored && !spec_.finish_late ? latest_deadline : std::max(latest_deadline, services.now);
   expiry_ = RoundUpToSecond(end + services.options.retry_period);
   timer_.Set(announced_.IsSuccess() ? RoundUpToSecond(services.now + kSuccessAckDelay) : expiry_);
 }
