@@ -14,6 +14,10 @@ Without the campaign's exemption of `P2/conflict`, that lowered the failing seed
 diagnosed. Seeds 1123 and 88130477 pass, but other changes have altered their runs.
 
 A resuming lead also polls its receivers before it decides anything, and adopts the decision and the outcome that they, or any host's Report, name.
+A receiver that is catching up does not acknowledge that poll, unless it already knows more than the lead (seed 2842).
+
+An owner adopts the releases of a witness that it compares only after its catch-up, and has a replaced witness keep its replica until then.
+That shortens the wrong answer, but cannot prevent it. It adopts only records of the same attempts, and never the mere absence of a fact.
 
 **Still open.** These cases remain; see also "Beyond the fault model" in `docs/guarantees.md`.
 
@@ -23,14 +27,21 @@ A resuming lead also polls its receivers before it decides anything, and adopts 
 | The other hosts have forgotten the coflow, `retry_period` after its release | Their state is that of hosts that never got its list or flows. |
 | The holder has no copy of a flow whose release is undone | The same holds if the flow is unreleased and the holder has lost its disk. This is then the last copy. |
 | Witnesses of a cluster of two or three are empty | Inside the fault model, one can have lost its disk while the other was never filled. |
-| The only host with the commit is silent | It cannot be told from a lost one, for which nobody may wait. When it returns, the owner overwrites its replica. Adopting the release then would shorten the wrong answer but not prevent it, and was not built. |
+| The only host with the commit is silent | It cannot be told from a lost one, for which nobody may wait. When it returns, its releases are adopted unless their records had expired. Its outcomes are not. |
 
-**The campaign's exemptions stay.** Without them, 196 of the `many-disks` seeds 1 to 1,000 fail: at least 97 in `P1/lost-data`, which counts
-errors, 54 in `P1/read-after-release`, 14 in `P2/conflict`, 1 in `P4/false-success` and 173 in `leak`. In those 14, a miss follows a success after
-two or more disks were replaced at once, in 10 of them all the disks of a cluster of three to eight. The 54 were not diagnosed one by one.
+**The campaign's exemptions** were five whole checks. A violation is now exempt only if the simulated disks show that a loss took the last replica of
+a flow, manifest, release, status or erasure of that coflow; see `DiskLossExemptions`. That is judged for the coflow and receiver, not for the
+single flow or moment. Leaks are not exempt, once the ended coflows that the hosts list have been released. Seeds 1 to 3,000 pass, so each
+wrong answer in them follows such a loss. The rules were refined on those seeds; of 1,500 others, from 71000001, three fail:
+
+| Seed | What happens |
+|---|---|
+| 71000397 | `P2/conflict`. The lead is the only receiver, and loses the success with all its witnesses. Some other disk still has a record of it, which was not identified. |
+| 71000555 | `progress` and `leak`. After several restores, one more old disk makes host 0 conclude that another daemon has run as it. It fails requests with `unavailable`, and asks for a restart. |
+| 71001062 | `P1/two-attempts`. All three disks of the cluster lose a success. The coflow then misses, and its partial result has an attempt that the success had rejected. |
 
 **Cost.** After two witnesses have lost their disks, a lead that restarts before it has refilled them ends its running bulk coflows. A bulk coflow
-resumes one round trip later, or an eighth of `outcome_timeout` later if a receiver is silent.
+resumes one round trip later, or an eighth of `outcome_timeout` later if a receiver is silent or catching up.
 
-**Tests.** `QuorumTest.LeadThatMayHaveLostASuccessDoesNotMissTheCoflow`, `RestoredLeadTest`.
+**Tests.** `QuorumTest.LeadThatMayHaveLostASuccessDoesNotMissTheCoflow`, `RestoredLeadTest`, `LostCommitTest`.
 `tests/reproductions/operations/restored_cluster_undoes_release.py` is expected to fail.

@@ -58,8 +58,10 @@ class Checker {
  private:
   using FlowKey = std::pair<CoflowIndex, FlowId>;
 
-  void AddViolation(const std::string& check, CoflowIndex coflow, std::string_view description) {
-    result_.violations.Add(check, fmt::format("coflow {}: {}", coflow, description));
+  void AddViolation(const std::string& check, CoflowIndex coflow, std::string_view description,
+                    HostId host = kUnknownHost) {
+    result_.violations.Add(
+        {check, coflow, host, fmt::format("coflow {}: {}", coflow, description)});
   }
 
   // Whether there was any of `observations`.
@@ -210,7 +212,8 @@ class Checker {
         read.status == Status::kComplete ? "P1/incomplete" : "P1/lost-data", read.coflow,
         fmt::format("acknowledged, but Read of {} on host {} {} at {:.6f} s",
                     read.flow_id ? fmt::format("flow {}", *read.flow_id) : "all flows", read.host,
-                    read.status ? "lacked flows" : "failed", ToSeconds(read.time)));
+                    read.status ? "lacked flows" : "failed", ToSeconds(read.time)),
+        read.host);
   }
 
   void CheckLateNotice(const LateNotice& notice) {

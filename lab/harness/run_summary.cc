@@ -25,8 +25,25 @@ void Violations::Add(const std::string& check, std::string_view description) {
 }
 
 void Violations::Add(const std::string& check, const Event& event, std::string_view description) {
-  Add(check, fmt::format("coflow {}, host {}, at {:.6f} s: {}", event.coflow, event.host,
-                         ToSeconds(event.time), description));
+  Add({check, event.coflow, event.host,
+       fmt::format("coflow {}, host {}, at {:.6f} s: {}", event.coflow, event.host,
+                   ToSeconds(event.time), description)});
+}
+
+void Violations::Add(Subject subject) {
+  Add(subject.check, subject.description);
+  if (subjects.size() < kMaxSubjectCount) subjects.push_back(std::move(subject));
+}
+
+// The others are added again, so that they become the examples.
+void Violations::RemoveIf(const std::function<bool(const Subject&)>& predicate) {
+  for (const Subject& subject : subjects) {
+    if (--counts[subject.check] == 0) counts.erase(subject.check);
+    std::erase(examples, subject.check + ": " + subject.description);
+  }
+  for (Subject& subject : std::exchange(subjects, {})) {
+    if (!predicate(subject)) Add(std::move(subject));
+  }
 }
 
 void Violations::Merge(const Violations& other) {

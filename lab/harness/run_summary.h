@@ -2,6 +2,7 @@
 // summaries of different machines merge. The checker and the result read only this and the trace.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "harness/history.h"
@@ -174,13 +175,25 @@ struct FaultRecord {
 
 struct Violations {
   static constexpr size_t kMaxExampleCount = 3;
+  static constexpr size_t kMaxSubjectCount = 10'000;
+
+  struct Subject {
+    std::string check;
+    CoflowIndex coflow = 0;
+    HostId host = kUnknownHost;
+    std::string description;
+  };
 
   // By the name of the check, which begins with its promise, as in "P2/late-notice".
   std::map<std::string, uint64_t> counts;
   std::vector<std::string> examples;
+  std::vector<Subject>
+      subjects;  // Of the first violations that concern one coflow. Merge omits them.
 
   void Add(const std::string& check, std::string_view description);
   void Add(const std::string& check, const Event& event, std::string_view description);
+  void Add(Subject subject);
+  void RemoveIf(const std::function<bool(const Subject&)>& predicate);
   void Merge(const Violations& other);
   [[nodiscard]] uint64_t CountAll() const;
   [[nodiscard]] std::map<std::string, uint64_t> CountByPromise() const;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/disk_loss_exemptions.h"
 #include "sim/durability_run.h"
 #include "sim/frame_format.h"
 #include "sim/membership_operator.h"
@@ -31,17 +32,6 @@ thread_local std::string abort_message;
 
 void WriteAbortMessage(int /*signal_number*/) {
   std::ignore = write(STDERR_FILENO, abort_message.data(), abort_message.size());
-}
-
-// Beyond the fault model these checks no longer apply. All the others still do. A lead that returns
-// to an old disk together with all its witnesses cannot know that it has already ended a coflow.
-void RemoveLossViolations(Violations& violations) {
-  for (const std::string check :
-       {"P1/lost-data", "P1/read-after-release", "P2/conflict", "P4/false-success", "leak"}) {
-    violations.counts.erase(check);
-    std::erase_if(violations.examples,
-                  [&](const std::string& example) { return example.starts_with(check); });
-  }
 }
 
 class SeedRun final : private EventSink {
@@ -99,12 +89,13 @@ class SeedRun final : private EventSink {
     for (const CoflowRecord& coflow : summary.coflows) {
       report.complete_count += (coflow.observations & kSawComplete) != 0;
     }
+    if (scenario_.fault_mix == FaultMix::kManyDisks)
+      exemptions_.RemoveExemptViolations(report.violations);
     report.violations.Merge(violations);
     report.violations.Merge(membership_operator_.GetViolations());
     for (const std::string& error : injector_.GetStartErrors()) {
       report.violations.Add("progress", error);
     }
-    if (scenario_.fault_mix == FaultMix::kManyDisks) RemoveLossViolations(report.violations);
     const FabricCounters& counters = cluster_.GetFabric().GetCounters();
     report.datagram_count = counters.data_datagrams + counters.control_datagrams;
     return report;
@@ -177,6 +168,7 @@ class SeedRun final : private EventSink {
 
   void Record(const Event& event) override {
     ledger_.Record(event);
+    if (scenario_.fault_mix == FaultMix::kManyDisks) exemptions_.Record(event);
     if (log_ == nullptr) return;
     if (event.kind == EventKind::kFault || event.kind == EventKind::kHeal) {
       Log(fmt::format("fault {} {} on host {}", GetName(static_cast<FaultKind>(event.value)),
@@ -214,6 +206,16 @@ class SeedRun final : private EventSink {
     return list != nullptr ? list->reports : std::vector<CoflowReport>();
   }
 
+  // As docs/guarantees.md tells the operator to do after restoring several disks.
+  void ReleaseRestoredCoflows() {
+    for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
+      SimulatedHost& host = cluster_.GetHost(id);
+      for (const CoflowReport& report : ListCoflows(host)) {
+        if (report.age) host.Submit(ReleaseRequest{report.spec});
+      }
+    }
+  }
+
   // Once the jobs have released everything and every retention period has passed, no host may hold
   // anything.
   Violations CheckTablesDrain() {
@@ -221,6 +223,7 @@ class SeedRun final : private EventSink {
     Violations violations;
     const NodeOptions& node = scenario_.cluster.node;
     cluster_.RunFor(Time(scenario_.scripted_coflows.back().start) - cluster_.GetTime());
+    if (scenario_.fault_mix == FaultMix::kManyDisks) ReleaseRestoredCoflows();
     cluster_.RunFor(2 * (node.copy_retention + node.retry_period));
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
       if (!cluster_.GetOptions().node.membership->Contains(id)) continue;
@@ -267,6 +270,7 @@ class SeedRun final : private EventSink {
   Scenario scenario_;
   Trace checked_trace_;  // The trace, and then the scripted coflows.
   SimulatedCluster cluster_;
+  DiskLossExemptions exemptions_{cluster_};
   TraceJob trace_job_;
   ScriptedJob scripted_job_;
   ScriptedGatherJob gather_job_;

@@ -46,6 +46,19 @@ TEST_F(RestoredLeadTest, SuccessIsNotFollowedByAMiss) {
   }
 }
 
+TEST_F(RestoredLeadTest, RestoredReceiversReportTheSuccessThatTheirWitnessesHave) {
+  OpenAndBackUp();
+  for (const HostId host : {4, 5}) backups[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+  for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, kFlowBytes);
+  cluster->RunFor(40s);
+  ASSERT_EQ(GetStatus(), Status::kComplete);
+  DropFrames<WitnessPageFrame>(INT_MAX, [](const auto& frame) { return frame.owner >= 4; });
+  RestoreBackups();
+  cluster->RunFor(50ms);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_EQ(GetStatus(), Status::kComplete);
+}
+
 TEST_F(RestoredLeadTest, CancelledCoflowDoesNotResume) {
   OpenAndBackUp();
   Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));

@@ -212,6 +212,11 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   const bool is_moved = frame.outcome.IsMoved(services_.options.host);
   if (is_moved) inventory_.MarkMoved(frame.key);
   if (!frame.needs_ack) return;
+  const Outcome known_outcome = FindLaterOutcome(frame);
+  // A polling lead takes the acknowledgement for all that this host knows, and its disk may be old.
+  if (!frame.time_left && !frame.outcome.IsSuccess() && !facts_.IsCaughtUp() &&
+      !sender_.HasCoflow(frame.key) && known_outcome == Outcome{})
+    return;
   const auto acknowledge = [this, peer,
                             ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count,
                                                  FindLaterOutcome(frame), is_moved}] {

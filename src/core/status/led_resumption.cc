@@ -48,7 +48,15 @@ void LedCoflow::CommitResumption() {
 }
 
 void LedCoflow::MergeReportedOutcome(const Outcome& outcome) {
-  if (!IsCurrentLead(GetServices(), spec_) && reported_.Merge(outcome.GetStatuses())) Decide();
+  if (IsCurrentLead(GetServices(), spec_) || !reported_.Merge(outcome.GetStatuses())) return;
+  // A demotion must not wait for a receiver that is catching up.
+  if (state_ == LeadState::kPolling && reported_.IsDemoted() && !polled_receivers_.empty()) {
+    for (const auto& [receiver, flows] : list_.receivers) {
+      lead_.announcer_.AnnounceStatus(receiver, {key_, {.decision = Status::kDemoted}},
+                                      {.expiry = timer_.GetTime()});
+    }
+  }
+  Decide();
 }
 
 void LedCoflow::AdoptReportedEnding() {
