@@ -18,6 +18,7 @@ class LogAndBlobStore final : public DiskStore {
       : executor_(executor),
         write_timeout_(options.write_timeout),
         recovery_warning_(recovered.warning),
+        log_origin_(recovered.origin),
         blobs_(std::move(blobs)),
         log_(
             file_system, executor, options, std::move(recovered),
@@ -44,6 +45,7 @@ class LogAndBlobStore final : public DiskStore {
   }
 
   [[nodiscard]] LogSequence GetReplaySequence() const override { return replay_sequence_; }
+  [[nodiscard]] LogOrigin GetLogOrigin() const override { return log_origin_; }
 
   PayloadRef Append(Group group, Bytes record, PayloadRef payload) override {
     payload = log_.Append(group, record, std::move(payload));
@@ -125,6 +127,7 @@ class LogAndBlobStore final : public DiskStore {
   Executor& executor_;
   Duration write_timeout_;
   std::optional<std::string> recovery_warning_;
+  LogOrigin log_origin_;
   std::optional<Error> marked_failure_;
   BlobStore blobs_;
   Log log_;

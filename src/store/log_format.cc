@@ -191,6 +191,13 @@ Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, ui
   return header.salt;
 }
 
+Result<uint32_t> ReadFormatVersion(const File& file) {
+  SegmentHeader header;
+  return file.Read(0, std::as_writable_bytes(std::span(&header, 1))).map([&] {
+    return header.version;
+  });
+}
+
 Result<> WriteZeros(File& file, uint64_t begin, uint64_t end) {
   static constexpr std::array<std::byte, 4096> kZeros{};
   std::vector<Bytes> parts;

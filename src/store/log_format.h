@@ -85,6 +85,8 @@ Result<> WriteSegmentHeader(File& file, uint64_t index, uint64_t salt, HostId ho
 // Returns the salt. Fails with kConflict if the segment names another host than `host_id`.
 Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, uint64_t index,
                                    HostId host_id);
+// For a segment that ReadSegmentHeader has accepted.
+Result<uint32_t> ReadFormatVersion(const File& file);
 
 Result<> WriteZeros(File& file, uint64_t begin, uint64_t end);
 // If it fails because a payload cannot be read, it sets `unreadable_index` to that payload's.

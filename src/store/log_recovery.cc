@@ -125,6 +125,9 @@ class Recovery {
     const Result<uint64_t> salt =
         ReadSegmentHeader(**file, GetPath(index), index, options_.host_id);
     COFLOW_STORE_TRY(salt);
+    const Result<uint32_t> version = ReadFormatVersion(**file);
+    COFLOW_STORE_TRY(version);
+    log_.origin.min_format_version = std::min(log_.origin.min_format_version, *version);
     const uint64_t size = file_sizes_[index];
     return WritableSegment{index, *salt, std::max(size, options_.min_segment_bytes), size, *file};
   }
@@ -224,6 +227,7 @@ class Recovery {
     for (const Entry& entry : frame.entries) {
       if (entry.type > EntryType::kDrop) continue;
       log_.last_sequence = std::max(log_.last_sequence, entry.number);
+      log_.origin.group_kinds.set(entry.group.kind);
       if (entry.type == EntryType::kDrop) {
         log_.index.DropGroup(entry.group, entry.number, segment_index);
       } else {

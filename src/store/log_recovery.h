@@ -12,6 +12,7 @@ struct RecoveredLog {
   uint64_t last_frame_number = 0;
   std::optional<uint64_t> last_frame_offset;  // Of the active segment's last frame with entries.
   std::optional<std::string> warning;         // See DiskStore::GetRecoveryWarning.
+  LogOrigin origin;
 };
 
 // Rebuilds the index from `files`, or creates an empty log. Everything returned is durable, and

@@ -2,6 +2,7 @@
 // performs those elsewhere and calls Node::Poll after each completion. Single-threaded.
 #pragma once
 
+#include <bitset>
 #include <compare>
 #include <functional>
 #include <memory>
@@ -21,6 +22,12 @@ struct Group {
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const Group&) const = default;
+};
+
+// What the start found in the log's segments, whether or not their records were still live.
+struct LogOrigin {
+  uint32_t min_format_version = UINT32_MAX;  // Before the start raised that of the active segment.
+  std::bitset<256> group_kinds;
 };
 
 struct BlobState {
@@ -62,6 +69,7 @@ class Store {
   virtual void Replay(const RecordVisitor& visitor) = 0;
   // For the visitor: the sequence of the record that it is visiting.
   [[nodiscard]] virtual LogSequence GetReplaySequence() const { return 0; }
+  [[nodiscard]] virtual LogOrigin GetLogOrigin() const { return {}; }
 
   // Appends a record with an optional payload of any size. Returns a payload with the same bytes,
   // whose memory the store may free once it is durable (null for null); reads from disk are

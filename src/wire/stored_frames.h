@@ -298,6 +298,7 @@ struct CopyResultFrame {
   CopyResult result = CopyResult::kStored;
   // Of the offer. After a move, two hosts can exchange copies of one attempt for two receivers.
   std::optional<HostId> receiver;
+  bool is_over_quota = false;  // The cause of kRefused.
 
   [[nodiscard]] bool IsForReceiver(HostId host) const { return receiver.value_or(host) == host; }
 
@@ -305,6 +306,7 @@ struct CopyResultFrame {
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, attempt, result);
     SerializeTrailingFields(codec, receiver);
+    if (Codec::kIsDecoder || is_over_quota) SerializeTrailingFields(codec, is_over_quota);
     codec.Require(result <= CopyResult::kAbsent);
   }
 };

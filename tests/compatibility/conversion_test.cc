@@ -1,5 +1,6 @@
 // Upgrades from the records of 0.3.0, in orders that a pinned data directory cannot show.
 #include "core/scenario.h"
+#include "store/log_format.h"
 #include "store/manual_executor.h"
 #include "wire/records.h"
 
@@ -77,6 +78,16 @@ class ConversionTest : public ScenarioTest {
       InstallLog(flow.sender, log);
     }
   }
+  // The offsets are those of the segment header in docs/disk-format.md.
+  static void SetLegacyVersion(MemoryFileSystem& disk) {
+    const FileRef file = disk.Open(FormatSegmentName(1), OpenMode::kReadWrite).value();
+    std::array<uint64_t, 5> header{};
+    const MutableBytes bytes = std::as_writable_bytes(std::span(header));
+    ASSERT_TRUE(file->Read(0, bytes));
+    header[1] = 2;
+    header[4] = ComputeChecksum(bytes.first(32));
+    ASSERT_TRUE(file->Write(0, std::array{Bytes(bytes)}) && file->Sync());
+  }
   // Stops the host, and replaces its disk. A record without bytes drops its group.
   void InstallLog(HostId host, const LegacyLog& log) {
     const auto disk = std::make_shared<MemoryFileSystem>();
@@ -94,6 +105,7 @@ class ConversionTest : public ScenarioTest {
       store->RequestSync();
       executor.RunUntilIdle();
       ASSERT_EQ(store->GetDurableSequence(), store->GetAppendedSequence());
+      SetLegacyVersion(*disk);
     }
     if (GetHost(host).IsRunning()) GetHost(host).Kill();
     GetHost(host).GetFileSystem().Restore(disk->TakeSnapshot());
@@ -293,6 +305,19 @@ TEST_F(ConversionTest, CoflowThatIsNewerThanABackupStaysReadable) {
   cluster->GetFabric().SetFilter(nullptr);
   RunAllHosts(5s);
   EXPECT_TRUE(IsReadable(second));
+}
+
+TEST_F(ConversionTest, NewDiskWhoseRecordsWereAllDroppedIsNoRollback) {
+  InstallLog(0, MakeReceiverLog({first}));
+  RunAllHosts(5s);
+  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {1, 2, 3, 4});
+  Restart(0, /*wipe_disk=*/true);
+  Coflow missed = Create(0, {.timeout = 1500ms, .flows = {{0, 1, 0}}});
+  EXPECT_EQ(GetError(Send(missed, missed.flows[0], 10)), ErrorCode::kMissed);
+  cluster->RunFor(2s);
+  Restart(0);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_TRUE(IsReadable(first));
 }
 
 TEST_F(ConversionTest, MissAfterARollbackDoesNotFreeACompleteCoflow) {

@@ -92,6 +92,39 @@ TEST_F(CopyQuotaTest, ConcurrentCopiesOfLocalFlowsStayWithinTheShare) {
   EXPECT_EQ(GetHost(0).GetMetrics().held_copy_bytes, 60'000U);
 }
 
+TEST_F(CopyQuotaTest, CopiesForANewReceiverReplaceThoseForTheMovedOne) {
+  Coflow coflow = Create(1, {.timeout = 60s, .flows = {{0, 2, 0}, {1, 2, 0}, {2, 1, 3}}});
+  Open(coflow);
+  for (const FlowId id : {0, 1}) Send(coflow, coflow.flows[id], 30'000);
+  cluster->RunFor(2s);
+  GetHost(2).Kill();
+  GetHost(0).StopClient();
+  Restart(0);
+  GetHost(0).StartClient();
+  ASSERT_EQ(GetError(GetHost(1).Submit(MoveRequest{coflow.spec, 2, 3})), std::nullopt);
+  coflow.sends.clear();
+  for (const FlowId id : {0, 1}) Send(coflow, {id, 3, 0}, 30'000);
+  cluster->RunFor(1s);
+  EXPECT_EQ(GetHost(0).GetMetrics().held_copy_bytes, 60'000U);
+  Send(coflow, coflow.flows[2], 0);
+  for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), std::nullopt);
+}
+
+TEST_F(CopyQuotaTest, LocalFlowWhoseCopyFitsNowhereIsRefused) {
+  std::vector<Coflow> coflows;
+  for (const HostId sender : {1, 2, 3}) {
+    const auto receiver = static_cast<HostId>(sender % 3 + 1);
+    coflows.push_back(Launch(sender, {.timeout = 2s, .flows = {{0, receiver, sender}}}, 40'000));
+    ExpectOnTime(coflows.back());
+  }
+  const Coflow refused = Launch(0, {.timeout = 60s, .flows = {{0, 0, 0}}}, 40'000);
+  EXPECT_EQ(GetError(refused.sends[0]), ErrorCode::kResourceExhausted);
+  EXPECT_EQ(Finish(refused.watch).GetLast<StatusUpdate>()->miss_reason, MissReason::kRefused);
+  ASSERT_EQ(GetError(GetHost(2).Submit(ReleaseRequest{coflows[0].spec})), std::nullopt);
+  cluster->RunFor(90s);
+  EXPECT_EQ(StoreFlow(0, 0, 40'000), std::nullopt);
+}
+
 TEST_F(CopyQuotaTest, HandoverMayExceedTheShare) {
   ASSERT_EQ(StoreFlow(0, 3, 1000), std::nullopt);
   ASSERT_EQ(StoreFlow(1, 2, 60'000), std::nullopt);

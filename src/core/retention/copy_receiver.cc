@@ -54,8 +54,9 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
                                bool is_copying, bool is_draining) {
   const Time now = ports_.GetServices().now;
   const Attempt& attempt = offer.attempt;
-  const auto respond = [&](CopyResult result) {
-    ports_.GetTransmitter().Post(peer, CopyResultFrame{key, attempt, result, offer.receiver});
+  const auto respond = [&](CopyResult result, bool is_over_quota = false) {
+    ports_.GetTransmitter().Post(
+        peer, CopyResultFrame{key, attempt, result, offer.receiver, is_over_quota});
   };
   if (offer.is_handover && is_draining) return respond(CopyResult::kRefused);
   const CopyId id = MakeCopyId(key, offer.receiver, attempt);
@@ -87,10 +88,11 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (is_full) return respond(CopyResult::kRefused);
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
-  if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative) ||
-                  (!can_use_headroom && !offer.is_handover &&
-                   !copies_.CheckRoom(id, offer.spec.owner_uid, attempt.size)))) {
-    return respond(CopyResult::kRefused);
+  if (!is_own && is_draining && offer.has_alternative) return respond(CopyResult::kRefused);
+  if (!is_own &&
+      (copies_.IsFull() || (!can_use_headroom && !offer.is_handover &&
+                            !copies_.CheckRoom(id, offer.spec.owner_uid, attempt.size)))) {
+    return respond(CopyResult::kRefused, /*is_over_quota=*/true);
   }
   // A full witness could not vote, and no receiver could then restart and release these copies.
   if (!is_own && can_use_headroom && !store.HasRepairSpace(inbound_bytes_ + attempt.size))

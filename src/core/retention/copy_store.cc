@@ -267,6 +267,33 @@ void CopyStore::EraseCopy(const CopyId& id) {
   }
 }
 
+void CopyStore::EraseFlow(CoflowKey key, HostId receiver, FlowId flow_id) {
+  while (const CopySet* set = FindSet(key, receiver)) {
+    const auto copy = set->copies.lower_bound({flow_id, 0});
+    if (copy == set->copies.end() || copy->first.first != flow_id) return;
+    EraseCopy({key, receiver, flow_id, copy->first.second});
+  }
+}
+
+std::optional<uint64_t> CopyStore::FindSizeForOtherReceiver(const CopyId& id) const {
+  if (const auto coflow = sets_.find(id.key); coflow != sets_.end()) {
+    for (const auto& [receiver, set] : coflow->second) {
+      const auto copy = set.copies.lower_bound({id.flow_id, 0});
+      if (receiver != id.receiver && copy != set.copies.end() && copy->first.first == id.flow_id)
+        return copy->second.size;
+    }
+  }
+  for (auto first = reservations_.lower_bound({id.key});
+       first != reservations_.end() && first->first.key == id.key;) {
+    const HostId receiver = first->first.receiver;
+    const auto entry = reservations_.lower_bound({id.key, receiver, id.flow_id});
+    first = reservations_.upper_bound({id.key, receiver, UINT64_MAX, UINT64_MAX});
+    if (receiver != id.receiver && entry != first && entry->first.flow_id == id.flow_id)
+      return entry->second.second;
+  }
+  return std::nullopt;
+}
+
 void CopyStore::EraseCopyIfOlder(const CopyId& id, Time time) {
   const CopySet* set = FindSet(id.key, id.receiver);
   if (set != nullptr && set->change_time < time) EraseCopy(id);

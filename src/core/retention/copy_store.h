@@ -85,6 +85,8 @@ class CopyStore {
   // second.
   void MarkIdle(CoflowKey key, HostId receiver);
   void EraseCopy(const CopyId& id);
+  // Erases the copies of all attempts of the flow.
+  void EraseFlow(CoflowKey key, HostId receiver, FlowId flow_id);
   // Erases the copy, unless one of its coflow and receiver was added or renewed at `time` or later.
   void EraseCopyIfOlder(const CopyId& id, Time time);
   void HandleReceipt(HostId receiver, const ReceiptFrame& frame);
@@ -120,6 +122,8 @@ class CopyStore {
   // Fails if a new copy of `size` bytes, with the held and reserved ones, would exceed a limit of
   // IsFull or the share of `uid`. A copy that is held or reserved needs no room.
   [[nodiscard]] Result<> CheckRoom(const CopyId& id, uint32_t uid, uint64_t size);
+  // The size of a held or reserved copy of the same flow for another receiver.
+  [[nodiscard]] std::optional<uint64_t> FindSizeForOtherReceiver(const CopyId& id) const;
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return sets_.contains(key); }
   [[nodiscard]] size_t GetCoflowCount() const { return sets_.size(); }
   void Describe(CoflowListing& listing) const;

@@ -10,6 +10,16 @@ namespace {
 constexpr uint32_t kLegacyReplicaUid = ~uint32_t{0};
 constexpr Group kUpgradeGroup = MakeGroup(0, GroupKind::kUpgrade);
 
+// A start that fails can raise the version and write nothing else. The kinds then still show it.
+bool IsLegacyLog(const LogOrigin& origin) {
+  constexpr uint32_t kLastLegacyVersion = 2;
+  const auto has_kind = [&](GroupKind kind) {
+    return origin.group_kinds[static_cast<size_t>(kind)];
+  };
+  return origin.min_format_version <= kLastLegacyVersion || has_kind(GroupKind::kLegacyTombstone) ||
+         has_kind(GroupKind::kLegacyLead) || has_kind(GroupKind::kLegacyWitness);
+}
+
 }  // namespace
 
 void Migration::NoteRecord(Bytes record) {
@@ -54,8 +64,8 @@ void Migration::Restore(CoflowKey key, const legacy::WitnessRecord& /*record*/) 
 
 void Migration::FinishReplay() {
   has_caught_up_ = facts_.GetTable().GetWatermark().epoch > 0;
-  // Later formats always keep a record of the witness set.
-  if (last_sequence_ > 0 && !has_new_record_)
+  if (last_sequence_ > 0 && !has_new_record_ &&
+      (!coflows_.empty() || IsLegacyLog(log_.GetStore().GetLogOrigin())))
     log_.AppendRecord(kUpgradeGroup, upgrade_.emplace(UpgradeRecord{last_sequence_}));
   // The runtime refuses a log with another lead's record, so any such record identifies the host.
   const auto has_lead = [](const auto& entry) { return entry.second.lead.has_value(); };

@@ -137,7 +137,7 @@ void ReceivedCoflow::AddListedFlow(const ListedFlow& listed) {
 }
 
 void ReceivedCoflow::Refuse(const Error& cause) {
-  if (view_->host_state.failure != MissReason::kNone) return;
+  if (!view_ || view_->host_state.failure != MissReason::kNone) return;
   ++services_.metrics.coflows_refused;
   services_.environment.LogWarning(
       fmt::format("refused coflow {}: {}", view_->spec.id, cause.message));

@@ -80,6 +80,7 @@ class ReceivedCoflow final : public InboundGroup {
   // `peer` has lost a copy, so its confirmations no longer count.
   void RevokeCopies(HostId peer);
   void RevokeCopy(HostId peer, FlowId flow_id);
+  void Refuse(const Error& cause);
   void HandleProposal(Proposal proposal);
   // Call after any change of the view or the holding.
   void HandleChange();
@@ -122,7 +123,6 @@ class ReceivedCoflow final : public InboundGroup {
   void AwaitLongerList();
   void SetListedCount(uint32_t flow_count);
   void AddListedFlow(const ListedFlow& listed);
-  void Refuse(const Error& cause);
   void UpdateDemand();
   void SetTimeout(Time& timeout, Time time);
 

@@ -137,6 +137,10 @@ void Receiver::ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt) {
   if (ReceivedCoflow* coflow = FindCoflow(key)) coflow->ConfirmCopy(peer, attempt);
 }
 
+void Receiver::RefuseCoflow(CoflowKey key, const Error& cause) {
+  if (ReceivedCoflow* coflow = FindCoflow(key)) coflow->Refuse(cause);
+}
+
 void Receiver::RevokeCopies(HostId peer) {
   for (auto& [key, coflow] : coflows_) coflow.RevokeCopies(peer);
 }

@@ -20,6 +20,7 @@ class Receiver {
   bool HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
   void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
+  void RefuseCoflow(CoflowKey key, const Error& cause);
   void RevokeCopies(HostId peer);
   void RevokeCopy(HostId peer, CoflowKey key, FlowId flow_id);
   // Call after any change of the coflow's view or holding.

@@ -249,6 +249,12 @@ bool Repairer::HasUncopiedFlows(CoflowKey key) const {
   return next != uncopied_flows_.end() && next->first == key;
 }
 
+bool Repairer::IsLastCandidate(HostId peer, CoflowKey key, FlowId flow_id) const {
+  const auto task = tasks_.find({key, flow_id});
+  return task != tasks_.end() && task->second.holder == peer && task->second.is_first_copy &&
+         task->second.refusal_count >= 2 * RepairTuning::kMaxAlternativeHolderCount;
+}
+
 std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
                                              uint32_t refusal_count) const {
   if (facts_.GetWitnessGroup().IsOnlyStoringHost()) return std::nullopt;

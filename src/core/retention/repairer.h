@@ -49,6 +49,9 @@ class Repairer {
   // A missing flow is stored again.
   void HandleRecovery(CoflowKey key, FlowId flow_id);
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
+  // Whether `peer` was offered the first copy of the flow after the other candidates had refused
+  // it.
+  [[nodiscard]] bool IsLastCandidate(HostId peer, CoflowKey key, FlowId flow_id) const;
   // Of a copy that this host sent or requested as the flow's receiver.
   void HandleResult(HostId peer, const CopyResultFrame& frame);
   // Call after any change of the holding.

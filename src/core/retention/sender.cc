@@ -71,7 +71,7 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
   }
   if (IsCopiedHere(request)) {
     const CopyId id{key, request.receiver, request.flow_id, request.checksum};
-    if (auto room = copies_.CheckRoom(id, uid, request.payload->GetSize()); !room) return room;
+    if (auto room = CheckCopyRoom(id, request.spec, request.payload->GetSize()); !room) return room;
   }
   if (CanShed(request.spec)) ports_.GetShedder().RecordFlows(request.spec.owner_uid, 1);
   ++services_.metrics.flows_sent;
@@ -86,6 +86,14 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
   });
   if (IsShortOfMemory()) spill_timer_.SetIfEarlier(services_.now + kSpillInterval);
   return {};
+}
+
+// After a move, the copy for the old receiver is erased once this host learns of that move.
+Result<> Sender::CheckCopyRoom(const CopyId& id, const CoflowSpec& spec, uint64_t size) {
+  Result<> room = copies_.CheckRoom(id, spec.owner_uid, size);
+  const auto old_size = room || !IsBulk(spec) ? std::nullopt : copies_.FindSizeForOtherReceiver(id);
+  if (!old_size) return room;
+  return size <= *old_size ? Result<>() : copies_.CheckRoom(id, spec.owner_uid, size - *old_size);
 }
 
 void Sender::AddSourceBytes(uint32_t uid, uint64_t size) {
@@ -188,6 +196,14 @@ bool Sender::FinishCopy(const CopyId& id) {
     flow->coflow.HandleCopyEnd(*flow);
   }
   return flow->is_copy_pending;
+}
+
+void Sender::FailFlow(const CopyId& id, const Error& cause) {
+  if (FindFlow(id) == nullptr) return;
+  UpdateCoflow(id.key, [&](SentCoflow& coflow) {
+    coflow.HandleSourceFailure(
+        {.key = id.key, .flow_id = id.flow_id, .receiver = id.receiver, .error = cause});
+  });
 }
 
 void Sender::HandleCopyEnd(const CopyId& id) {

@@ -47,6 +47,8 @@ class Sender {
   void WriteCopies() { copy_writer_.Poll(); }
   // The receiver has the whole flow. Returns false unless a Send is going to produce its copy.
   bool FinishCopy(const CopyId& id);
+  // Fails the Sends of that attempt, if this host has any.
+  void FailFlow(const CopyId& id, const Error& cause);
 
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return coflows_.contains(key); }
   void Describe(CoflowListing& listing) const;
@@ -66,6 +68,7 @@ class Sender {
   [[nodiscard]] bool IsCopiedHere(const SendRequest& request) const {
     return !request.spec.recomputable && request.receiver != services_.options.host;
   }
+  Result<> CheckCopyRoom(const CopyId& id, const CoflowSpec& spec, uint64_t size);
   SentFlow* FindFlow(const CopyId& id);
   void HandleCopyEnd(const CopyId& id);
   void RememberOutcome(CoflowKey key, const Outcome& outcome);

@@ -114,7 +114,12 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   progress_time_ = services_.now;
   if (flow.is_in_memory) sender_.AddSourceBytes(spec.owner_uid, flow.GetSize());
   flow.is_copy_shared = sender_.copies_.RenewCopy(flow.GetCopyId()) != CopyState::kAbsent;
-  if (sender_.IsCopiedHere(request) && !flow.is_copy_shared) ReserveCopy(flow);
+  if (sender_.IsCopiedHere(request) && !flow.is_copy_shared) {
+    // The flow has taken the room of a copy for another receiver, and the lead knows the moves.
+    if (!sender_.copies_.CheckRoom(flow.GetCopyId(), spec.owner_uid, flow.GetSize())) WatchLead();
+    EraseMovedCopies(flow);
+    ReserveCopy(flow);
+  }
   if (MonitorsReceivers()) sender_.receiver_monitor_.AddHost(request.receiver);
   if (sender_.receiver_monitor_.IsSilent(request.receiver)) WatchLead();
   UpdateDemand();
@@ -162,7 +167,7 @@ void SentCoflow::SpillFlow(SentFlow& flow) {
 }
 
 void SentCoflow::ReserveCopy(SentFlow& flow) {
-  if (!sender_.copies_.CheckRoom(flow.GetCopyId(), spec.owner_uid, flow.GetSize())) return;
+  if (!sender_.CheckCopyRoom(flow.GetCopyId(), spec, flow.GetSize())) return;
   sender_.copies_.ReserveCopy(flow.GetCopyId(), spec.owner_uid, flow.GetSize());
   flow.is_copy_pending = true;
 }
@@ -272,7 +277,13 @@ void SentCoflow::HandleTimeout() {
   UpdateDemand();
 }
 
+void SentCoflow::EraseMovedCopies(const SentFlow& flow) {
+  for (const HostId receiver : outcome_.moved_receivers)
+    sender_.copies_.EraseFlow(GetKey(), receiver, flow.GetFlowId());
+}
+
 void SentCoflow::CheckFlow(SentFlow& flow) {
+  EraseMovedCopies(flow);
   if (outcome_.IsFailure(spec)) {
     return RemoveFlow(flow,
                       MakeError(ErrorCode::kMissed, "coflow {} is missed: {}", spec.id,
@@ -528,6 +539,7 @@ void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_c
   if (flow.is_in_memory) sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
   sender_.copy_writer_.CancelCopy(flow.GetCopyId());
   sender_.copies_.CancelReservation(flow.GetCopyId());
+  EraseMovedCopies(flow);
   if (!keeps_copy || spec.recomputable) sender_.copies_.EraseCopy(flow.GetCopyId());
   if (MonitorsReceivers()) sender_.receiver_monitor_.RemoveHost(flow.GetReceiver());
   sender_.flow_counts_.Remove(spec.owner_uid);

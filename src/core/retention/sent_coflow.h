@@ -116,6 +116,7 @@ class SentCoflow final : public OutboundGroup {
   void Acknowledge(SentFlow& flow, bool is_standby = false);
   // Makes this Send produce a copy, if the copy store has room for it.
   void ReserveCopy(SentFlow& flow);
+  void EraseMovedCopies(const SentFlow& flow);
   void ConfirmCopy(SentFlow& flow);
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
   // If memory is short, replaces a source in memory with the same bytes on this host's disk, or

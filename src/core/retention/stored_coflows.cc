@@ -315,6 +315,18 @@ void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
       copies_.SetIntegrity(id, Integrity::kSuspect);
     scrubber_.AddSuspect(id);
   }
+  if (const FlowId flow_id = frame.attempt.flow_id;
+      frame.is_over_quota && receiver == services_.options.host &&
+      repairer_.IsLastCandidate(destination, frame.key, flow_id)) {
+    const Error cause =
+        MakeError(ErrorCode::kResourceExhausted,
+                  "no host takes the second copy of flow {} ({} bytes); on host {} it "
+                  "would exceed storage_quota_bytes, max_flow_count or user_quota_share",
+                  flow_id, frame.attempt.size, destination)
+            .value();
+    receiver_.RefuseCoflow(frame.key, cause);
+    sender_.FailFlow(MakeCopyId(frame.key, receiver, frame.attempt), cause);
+  }
   if (receiver == services_.options.host) return repairer_.HandleResult(destination, frame);
   destination == receiver ? returner_.HandleResult(receiver, frame)
                           : mirror_.HandleResult(destination, receiver, frame);

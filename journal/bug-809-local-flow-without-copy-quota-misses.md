@@ -1,0 +1,17 @@
+# K809: A local flow whose second copy fits no host's quota waits for the deadline
+
+Status: fixed
+Severity: other
+
+**Found by** the independent, model-run test of the store's fixes. The fix of K725 made it commoner.
+
+**Symptom.** R2. The `Send` fails as `missed` after the whole timeout, and nothing names the quota.
+
+**Cause.** The receiver offered the copy for ever, because a refusal did not say whether it was temporary.
+
+**Fix.** CopyResult has a trailing `is_over_quota`. If a first copy gets that after eight refusals, the receiver logs the cause and refuses the
+coflow, as for its own quota, and the local `Send` fails with `resource_exhausted`.
+
+**Cost.** One field. Such a coflow no longer waits for a release to free the room. A host of 0.5.0 does not send the field.
+
+**Tests.** `CopyQuotaTest.LocalFlowWhoseCopyFitsNowhereIsRefused` fails without the fix. Script: `store/local_flow_without_copy_quota_misses`.
