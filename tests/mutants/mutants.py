@@ -146,13 +146,7 @@ MUTANTS = [
     Mutant(
         "hand-over-without-a-copy",
         "P1/lost-data",
-        [
-            (
-                STORED_COFLOWS,
-                "if (!AreCopiesObsolete(frame.key)) return repairer_",
-                "if (false) return repairer_",
-            )
-        ],
+        [(STORED_COFLOWS, "if (AreCopiesObsolete(key)) return true;", "if (true) return true;")],
     ),
     Mutant(
         "refuse-a-move-that-was-made",
