@@ -36,6 +36,8 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
+- A receiver that has released its `finish_late` flows while the lead is down can drain. After its removal, the returning lead still waits for it.
+- A host with a failed disk never drains, and keeps its own `lagging_witnesses` at 3.
 
 ## The independent check
 

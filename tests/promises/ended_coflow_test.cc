@@ -50,6 +50,16 @@ TEST_F(EndedCoflowTest, LeadNamesTheLateFlowsForAsLongAsItReportsTheMiss) {
   }
 }
 
+TEST_F(EndedCoflowTest, MovedReceiverReleasesSingleFlows) {
+  Coflow coflow = Create(0, {.timeout = 60s, .finish_late = true, .flows = {{0, 4, 5}}});
+  Open(coflow);
+  GetHost(4).Kill();
+  ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 6})), std::nullopt);
+  ASSERT_TRUE(GetHost(4).Start());
+  EXPECT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {0}})), std::nullopt);
+  EXPECT_EQ(GetError(Send(coflow, {0, 6, 5}, 1000)), std::nullopt);
+}
+
 TEST_F(EndedCoflowTest, MoveDoesNotReportAnUncommittedEnding) {
   Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 4, 5}}});
   Open(coflow);

@@ -154,10 +154,11 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
 
 // Only an entry of the manifest can record the release of a single flow.
 std::optional<Error> Readers::CheckReleasedFlows(const Operation& operation,
-                                                 const Holding* holding) {
+                                                 const Holding* holding) const {
   const CoflowView& view = *operation.view;
   if (!view.spec.finish_late || view.GetState() == ViewState::kFinished ||
-      operation.next_index > 0 || (holding != nullptr && holding->HasOutcome())) {
+      view.IsMoved(services_.options.host) || operation.next_index > 0 ||
+      (holding != nullptr && holding->HasOutcome())) {
     return std::nullopt;
   }
   for (const FlowId id : operation.flow_ids) {

@@ -61,8 +61,8 @@ class Readers {
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRead(Operation& operation);
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
-  static std::optional<Error> CheckReleasedFlows(const Operation& operation,
-                                                 const Holding* holding);
+  [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
+                                                        const Holding* holding) const;
   // The host that may yet return an absent flow.
   [[nodiscard]] std::optional<HostId> FindSource(const ManifestFlow& flow) const;
   [[nodiscard]] Error ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const;
