@@ -22,6 +22,8 @@ are refused at the quota. Reassembly can wait, and takes at most half of what th
 a coflow reserves no more than it leaves, so a more urgent one finds room. Unfinished calls can be waiting for a nested gather, and a reply
 can exceed a small quota. So one reply and one stored flow at a time need no room; a further one starts only if that has had no bytes for
 100 ms or is less urgent. A gather now frees the partial replies of dead senders when memory is short, as a stored coflow does (K132).
+Sent replies do not reduce the limit of reassembly, and are evicted as it grows. The first version counted them, and the independent, model-run
+test of the fix showed a gather that missed for it (`gather/retained_replies_slow_reassembly`, `SentRepliesDoNotLimitReassembly`).
 
 **Its cost**: A coflow receives at most a quarter of the quota at once, instead of three times the quota. A host that is also reassembling evicts
 replies and refuses calls earlier, at half of the quota in the worst case. What the host's own jobs submit or leave unread keeps

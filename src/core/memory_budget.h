@@ -12,7 +12,8 @@ namespace coflow {
 struct MemoryBudget {
   [[nodiscard]] uint64_t GetReassemblyBytes() const { return reserved_bytes + unreserved_bytes; }
   [[nodiscard]] uint64_t GetReassemblyLimit() const {
-    return (quota_bytes - std::min(quota_bytes, call_bytes + request_bytes)) / 2;
+    const uint64_t pinned_bytes = request_bytes + (can_evict_calls ? 0 : call_bytes);
+    return (quota_bytes - std::min(quota_bytes, pinned_bytes)) / 2;
   }
   [[nodiscard]] uint64_t GetUsedBytes() const {
     return call_bytes + request_bytes + std::min(GetReassemblyBytes(), quota_bytes / 2);
@@ -29,6 +30,7 @@ struct MemoryBudget {
   uint64_t request_bytes = 0;     // Requests that are arriving, or are being relayed.
   uint64_t reserved_bytes = 0;    // Reassembly of the flows that are being granted.
   uint64_t unreserved_bytes = 0;  // The bytes so far of flows that wait for a turn or a sender.
+  bool can_evict_calls = false;   // Sent replies will make room as reassembly grows.
 };
 
 }  // namespace coflow

@@ -148,5 +148,16 @@ TEST_F(SharedQuotaTest, LargestQuotaRefusesNoSend) {
   EXPECT_EQ(GetLeadMetrics().coflows_completed, 2);
 }
 
+TEST_F(SharedQuotaTest, SentRepliesDoNotLimitReassembly) {
+  handler = [this](HostId, const ServiceCall& call) { return Answer{MakeReply(call)}; };
+  reply_size = 250'000;
+  for (int count = 0; count < 30; ++count)
+    ExpectComplete(Launch({.timeout = 60s, .shards = {{0}}}, 1));
+  Launch({.timeout = 5s, .shards = MakeShards(kShardCount)});
+  const uint64_t peak_size = MeasurePeakPartialBytes(kShardCount);
+  EXPECT_GT(peak_size, 5 * reply_size);
+  EXPECT_LE(peak_size + GetLeadMetrics().cached_reply_bytes, kQuotaBytes * 3 / 4);
+}
+
 }  // namespace
 }  // namespace coflow

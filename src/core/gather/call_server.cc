@@ -501,6 +501,10 @@ void CallServer::Poll() {
     expired_calls_.Add(call.key.first, call.spec);
     EraseCall(call);
   }
+  if (services_.memory.GetReassemblyBytes() > 0)
+    EvictFinishedCalls(/*uid=*/0, /*call_count=*/0, /*size=*/0);
+  services_.memory.can_evict_calls =
+      !finished_calls_.empty() && !IsUnfinished(*finished_calls_.front());
   WorkerEvents events = service_table_.Poll();
   for (const auto& [call, time] : events.overruns) {
     transmitter_.Post(call->spec.lead, HandlerOverrunFrame{call->key.first, call->key.second,

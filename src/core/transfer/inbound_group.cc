@@ -66,7 +66,10 @@ void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
 // background classes use only half of the limit.
 bool InboundGroup::HasMemoryFor(const InboundTransfer& transfer) const {
   const MemoryBudget& memory = ports_.GetServices().memory;
-  return buffers_.is_reserved_by_owner ||
+  if (buffers_.is_reserved_by_owner) return true;
+  // Evictions follow in the next Poll, and may free less than this takes.
+  const uint64_t call_margin_bytes = memory.quota_bytes / 32;
+  return memory.HasRoom(transfer.GetReservationSize() + call_margin_bytes) &&
          memory.GetReassemblyBytes() + reserved_bytes_ + 2 * transfer.GetReservationSize() <=
              memory.GetReassemblyLimit() / (IsBackground(GetServiceClass()) ? 2 : 1);
 }
