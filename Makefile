@@ -59,8 +59,8 @@ test-dask: build-tests $(DASK_PYTHON)
 
 # For the scripts that test upgrades. Without the Git history, those report that they cannot run.
 build-releases:
-	-$(MAKE) build-release-0.3.0/build/bin/coflowd COMMIT=deefd90
-	-$(MAKE) build-release-0.5.0/build/bin/coflowd COMMIT=d1e3741
+	! git cat-file -e deefd90 || $(MAKE) build-release-0.3.0/build/bin/coflowd COMMIT=deefd90
+	! git cat-file -e d1e3741 || $(MAKE) build-release-0.5.0/build/bin/coflowd COMMIT=d1e3741
 
 build-release-%/build/bin/coflowd:
 	git archive --prefix=build-release-$*/ $(COMMIT) | tar -x
