@@ -13,9 +13,10 @@ state raise `AttributeError` instead of `DataLossError`, and fail the finished f
 **Cause**: The barrier stays failed while the failed query is held, and Dask leaves a lost task with a failed dependency
 released.
 
-**Fix**: After a loss, the plugin gives such tasks the barrier's error.
+**Fix**: After a loss, the plugin gives such tasks the error of their dependency. Since K761 a rejected query does not fail
+the barrier, so a lost result that depends on no failed task is computed again.
 
-**Cost**: They are not computed again until the client drops the futures and repeats the query.
+**Cost**: None.
 
 **Tests**: `test_result_that_is_lost_beside_a_failed_query_runs_or_fails`. The script is
 `tests/reproductions/connectors/dask_failed_query_leaves_futures_lost.py`.

@@ -21,11 +21,21 @@ Result<> CheckIsReceiver(const Connection& connection, const CoflowSpec& spec) {
 }
 
 // Release ignores the flows that this host has released or has never had, but a Read names one.
-std::optional<std::string> ExplainAbsentFlow(Client& client, const CoflowSpec& spec,
-                                             const std::vector<FlowId>& flow_ids) {
+std::optional<std::string> ExplainAbsentFlow(const Connection& connection, const CoflowSpec& spec,
+                                             std::vector<FlowId> flow_ids) {
   if (flow_ids.empty()) return std::nullopt;
-  const auto read = client.Read(spec, flow_ids, {.use_readers = true});
-  if (read || read.error().code != ErrorCode::kNotFound) return std::nullopt;
+  // The Read of a missed coflow names no such flow.
+  const auto report = connection.FindReport(spec);
+  if (report && report->update.status == Status::kMissed && !spec.finish_late) return std::nullopt;
+  // A last id that the host lacks fails the Read before it transfers any payload.
+  constexpr FlowId kSentinelId = std::numeric_limits<FlowId>::max();
+  const bool has_sentinel = std::ranges::count(flow_ids, kSentinelId) == 0;
+  if (has_sentinel) flow_ids.push_back(kSentinelId);
+  const auto read = connection.client->Read(spec, std::move(flow_ids), {.use_readers = true});
+  if (read || read.error().code != ErrorCode::kNotFound ||
+      (has_sentinel && read.error().message.starts_with(fmt::format("flow {} ", kSentinelId)))) {
+    return std::nullopt;
+  }
   return read.error().message;
 }
 
@@ -49,7 +59,7 @@ class ReleaseCommand final : public CoflowCommand {
     if (!flow_ids) return tl::unexpected(flow_ids.error());
     if (auto checked = CheckIsReceiver(connection, spec); !checked)
       return tl::unexpected(checked.error());
-    const auto absence = ExplainAbsentFlow(*connection.client, spec, *flow_ids);
+    const auto absence = ExplainAbsentFlow(connection, spec, *flow_ids);
     if (auto released = connection.client->Release(spec, *flow_ids); !released)
       return tl::unexpected(released.error());
     if (absence && absence->ends_with(kForeignFlowMessage)) {

@@ -199,13 +199,17 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   const bool is_local = local_node_ && IsGatherMessage(request);
   const bool has_writer = !is_local && TryAcquireWriter();
   // The session must see a StopRequest or a RetireRequest, and decides whether the node needs it.
-  // It also decides whether a Release waits for a Read.
-  if (std::holds_alternative<ReadRequest>(request)) ++unfinished_read_count_;
-  const bool is_direct =
-      (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
-      !std::holds_alternative<StopRequest>(request) &&
-      !std::holds_alternative<RetireRequest>(request) &&
-      (!std::holds_alternative<ReleaseRequest>(request) || unfinished_read_count_ == 0);
+  // It also orders the Reads and Releases of a coflow; see release_queue.h.
+  bool may_be_deferred = false;
+  if (std::holds_alternative<ReadRequest>(request)) {
+    may_be_deferred = unfinished_read_count_++ > 0 && unfinished_release_count_ > 0;
+  } else if (std::holds_alternative<ReleaseRequest>(request)) {
+    ++unfinished_release_count_;
+    may_be_deferred = unfinished_read_count_ > 0;
+  }
+  const bool is_direct = (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
+                         !std::holds_alternative<StopRequest>(request) &&
+                         !std::holds_alternative<RetireRequest>(request) && !may_be_deferred;
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
   if (is_direct && has_writer) WriteRequest(request_id, request);
   if (is_direct && is_local) {
@@ -598,6 +602,8 @@ void DaemonConnection::RunNextHandler() {
     finished_request = std::move(delivery.finished_request);
     if (finished_request && std::holds_alternative<ReadRequest>(*finished_request))
       --unfinished_read_count_;
+    if (finished_request && std::holds_alternative<ReleaseRequest>(*finished_request))
+      --unfinished_release_count_;
     if (std::holds_alternative<GatherProgress>(delivery.reply)) batch_handler_ = &delivery.handler;
     const std::optional<Time> report_time = FindReportTime(delivery.reply);
     delivery.handler(std::move(delivery.reply));

@@ -153,6 +153,7 @@ class DaemonConnection final : public EventHandler,
   EndedGatherBytes ended_gather_bytes_;
   std::atomic<uint64_t> request_count_ = 0;
   std::atomic<uint64_t> unfinished_read_count_ = 0;
+  std::atomic<uint64_t> unfinished_release_count_ = 0;
   // The estimated size of the requests that the loop's thread must write. No later one may pass.
   std::atomic<uint64_t> backlog_bytes_ = 0;
   std::atomic<uint64_t> buffered_bytes_ = 0;

@@ -64,8 +64,11 @@ void GatherSession::HandleConnect(BootId daemon_boot_id) {
     std::get<ServeRequest>(service.request).newer_access_list = service.newer_access_list;
     if (!service.is_retired) transport_.SendRequest(request_id, service.request);
   }
-  for (const auto& [request_id, gather] : gathers_)
+  for (const auto& [request_id, gather] : gathers_) {
+    uint32_t& min_reply_count = std::get<GatherRequest>(gather->request).min_reply_count;
+    if (min_reply_count != 0) min_reply_count = gather->view.GetRepeatedReplyCount();
     transport_.SendRequest(request_id, gather->request);
+  }
 }
 
 void GatherSession::HandleDisconnect(Time now) {

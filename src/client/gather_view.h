@@ -8,6 +8,7 @@
 // RaiseNotice may run on one thread while AcceptResult and HasEnded run on another.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/gather_requests.h"
@@ -31,6 +32,10 @@ class GatherView {
   std::optional<GatherUpdate> RaiseNotice(Time now);
 
   [[nodiscard]] bool HasEnded() const { return has_ended_; }
+  // The min_reply_count for a repetition, in which the replies of the failed shards do not count.
+  [[nodiscard]] uint32_t GetRepeatedReplyCount() const {
+    return std::min<size_t>(enough_reply_count_ + result_count_ - reply_count_, shards_.size());
+  }
   [[nodiscard]] Time GetDeadline() const { return state_.deadline; }
 
  private:

@@ -15,36 +15,41 @@ namespace coflow {
 // Requests are ordered by their ids.
 class ReleaseQueue {
  public:
-  void AddRead(const CoflowSpec& spec, uint64_t request_id) {
-    reads_.emplace(GetIdentity(spec), request_id);
+  // Returns true if the Read must wait, so that it does not overtake a deferred Release.
+  bool AddRead(const CoflowSpec& spec, uint64_t request_id) {
+    const Entry read{GetIdentity(spec), request_id};
+    reads_.insert(read);
+    return HasEarlierEntry(deferred_, read) && deferred_.insert(read).second;
   }
   // Returns false if the Release need not wait.
   bool DeferRelease(const CoflowSpec& spec, uint64_t request_id) {
     const Entry release{GetIdentity(spec), request_id};
-    return HasEarlierRead(release) && releases_.insert(release).second;
+    return HasEarlierEntry(reads_, release) && deferred_.insert(release).second;
   }
-  // Removes a Read or a Release, and returns the ids of the Releases that no longer wait.
+  // Removes a Read or a Release, and returns the ids of the requests that no longer wait.
   std::vector<uint64_t> RemoveRequest(const CoflowSpec& spec, uint64_t request_id) {
     const Identity coflow = GetIdentity(spec);
     reads_.erase({coflow, request_id});
-    releases_.erase({coflow, request_id});
-    std::vector<uint64_t> release_ids;
-    auto release = releases_.lower_bound({coflow, 0});
-    while (release != releases_.end() && release->first == coflow && !HasEarlierRead(*release)) {
-      release_ids.push_back(release->second);
-      release = releases_.erase(release);
+    deferred_.erase({coflow, request_id});
+    std::vector<uint64_t> request_ids;
+    auto next = deferred_.lower_bound({coflow, 0});
+    while (next != deferred_.end() && next->first == coflow &&
+           (reads_.contains(*next) || !HasEarlierEntry(reads_, *next))) {
+      request_ids.push_back(next->second);
+      next = deferred_.erase(next);
     }
-    return release_ids;
+    return request_ids;
   }
 
   // Removes the Releases that wait for the Read `request_id`, and returns their ids.
   std::vector<uint64_t> TakeLaterReleases(const CoflowSpec& spec, uint64_t request_id) {
     const Identity coflow = GetIdentity(spec);
     std::vector<uint64_t> release_ids;
-    auto release = releases_.upper_bound({coflow, request_id});
-    for (; release != releases_.end() && release->first == coflow;
-         release = releases_.erase(release))
-      release_ids.push_back(release->second);
+    auto next = deferred_.upper_bound({coflow, request_id});
+    for (; next != deferred_.end() && next->first == coflow; ++next) {
+      if (!reads_.contains(*next)) release_ids.push_back(next->second);
+    }
+    for (const uint64_t release_id : release_ids) deferred_.erase({coflow, release_id});
     return release_ids;
   }
 
@@ -55,13 +60,13 @@ class ReleaseQueue {
   static Identity GetIdentity(const CoflowSpec& spec) {
     return {spec.id, spec.lead, spec.lead_boot_id, spec.rank};
   }
-  [[nodiscard]] bool HasEarlierRead(const Entry& release) const {
-    const auto read = reads_.lower_bound({release.first, 0});
-    return read != reads_.end() && *read < release;
+  static bool HasEarlierEntry(const absl::btree_set<Entry>& entries, const Entry& entry) {
+    const auto first = entries.lower_bound({entry.first, 0});
+    return first != entries.end() && *first < entry;
   }
 
   absl::btree_set<Entry> reads_;
-  absl::btree_set<Entry> releases_;
+  absl::btree_set<Entry> deferred_;  // Releases, and the Reads that follow them.
 };
 
 }  // namespace coflow

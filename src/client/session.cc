@@ -110,7 +110,7 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
   if (const auto* read = std::get_if<ReadRequest>(&entry.request))
-    release_queue_.AddRead(read->spec, request_id);
+    entry.is_deferred = release_queue_.AddRead(read->spec, request_id);
   if (const auto* release = std::get_if<ReleaseRequest>(&entry.request))
     entry.is_deferred = release_queue_.DeferRelease(release->spec, request_id);
 
@@ -294,7 +294,7 @@ void ClientSession::Finish(RequestMap::iterator position, NodeReply reply) {
   requests_.erase(position);
   if (!spec) return;
   if (code) FailReleases(*spec, request_id, *code);
-  ResumeReleases(*spec, request_id);
+  SendDeferredRequests(*spec, request_id);
 }
 
 void ClientSession::FailReleases(const CoflowSpec& spec, uint64_t read_id, ErrorCode code) {
@@ -306,12 +306,12 @@ void ClientSession::FailReleases(const CoflowSpec& spec, uint64_t read_id, Error
   }
 }
 
-void ClientSession::ResumeReleases(const CoflowSpec& spec, uint64_t finished_id) {
+void ClientSession::SendDeferredRequests(const CoflowSpec& spec, uint64_t finished_id) {
   for (const uint64_t request_id : release_queue_.RemoveRequest(spec, finished_id)) {
-    Entry& release = requests_.at(request_id);
-    release.is_deferred = false;
-    release.was_sent = is_connected_;
-    if (is_connected_) transport_.SendRequest(request_id, release.request);
+    Entry& entry = requests_.at(request_id);
+    entry.is_deferred = false;
+    entry.was_sent = is_connected_;
+    if (is_connected_) transport_.SendRequest(request_id, entry.request);
   }
 }
 

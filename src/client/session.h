@@ -64,7 +64,7 @@ class ClientSession {
   void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }
   // See LeadIdentity::clock_offset.
   void SetNodeClockOffset(Duration offset) { node_clock_offset_ = offset; }
-  // Sends every unfinished request but the deferred Releases, in the order of Submit.
+  // Sends every unfinished request but the deferred ones, in the order of Submit.
   void HandleConnect(Time now);
   // Raises `at_risk` for every watcher that has had no notice, and ends every gather that cannot
   // wait for a planned restart.
@@ -117,7 +117,7 @@ class ClientSession {
   bool RepeatFailedRead(Time now, RequestMap::iterator position);
   void RaiseAtRisk(Entry& entry);
   void Finish(RequestMap::iterator position, NodeReply reply);
-  void ResumeReleases(const CoflowSpec& spec, uint64_t finished_id);
+  void SendDeferredRequests(const CoflowSpec& spec, uint64_t finished_id);
   void FailReleases(const CoflowSpec& spec, uint64_t read_id, ErrorCode code);
   void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);
   void StartGuardTimer(uint64_t request_id, Entry& entry);

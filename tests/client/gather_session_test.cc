@@ -58,6 +58,7 @@ TEST_F(GatherSessionTest, RepeatedGatherDoesNotCountTheReplyOfAFailedShard) {
   session_.HandleReply(now_, kRestartNoticeId, Done{});
   session_.HandleDisconnect(now_);
   session_.HandleConnect(now_);
+  EXPECT_EQ(std::get<GatherRequest>(sent_.back()).min_reply_count, 2);
   progress.update = {.status = Status::kMissed, .miss_reason = MissReason::kEnoughReplies};
   session_.HandleReply(now_, request_id, progress);
   session_.RunHandlers();

@@ -80,15 +80,15 @@ TEST_F(SessionTest, ReleaseWaitsForEveryRepetitionOfAnEarlierRead) {
   const uint64_t later_read_id = Submit(ReadRequest{spec});
   const uint64_t other_release_id = Submit(ReleaseRequest{MakeSpec(kOtherHost)});
   const auto take_sent_ids = [&] { return std::exchange(transport_.sent_ids, {}); };
-  EXPECT_THAT(take_sent_ids(), ElementsAre(read_id, later_read_id, other_release_id));
+  EXPECT_THAT(take_sent_ids(), ElementsAre(read_id, other_release_id));
   session_.HandleDisconnect(kStart);
   session_.HandleConnect(kStart);
-  EXPECT_THAT(take_sent_ids(), ElementsAre(read_id, later_read_id, other_release_id));
+  EXPECT_THAT(take_sent_ids(), ElementsAre(read_id, other_release_id));
   session_.HandleReply(kStart, read_id, Error{ErrorCode::kDataLoss, "wrong checksum"});
   const std::vector<uint64_t> repeated_ids = take_sent_ids();
   ASSERT_THAT(repeated_ids, ElementsAre(testing::Ne(release_id)));
   session_.HandleReply(kStart, repeated_ids[0], FlowData{});
-  EXPECT_THAT(take_sent_ids(), ElementsAre(release_id));
+  EXPECT_THAT(take_sent_ids(), ElementsAre(release_id, later_read_id));
 }
 
 TEST_F(SessionTest, ReleaseFailsWithAnEarlierReadUnlessTheCoflowIsMissed) {
@@ -97,10 +97,12 @@ TEST_F(SessionTest, ReleaseFailsWithAnEarlierReadUnlessTheCoflowIsMissed) {
   const uint64_t first_release_id = Submit(ReleaseRequest{spec});
   const uint64_t refused_read_id = Submit(ReadRequest{spec});
   Submit(ReleaseRequest{spec});
-  session_.HandleReply(kStart, refused_read_id, Error{ErrorCode::kUnavailable, "not yet"});
-  EXPECT_THAT(TakeReplies(), ElementsAre("unavailable", "unavailable"));
+  const uint64_t last_read_id = Submit(ReadRequest{spec});
   session_.HandleReply(kStart, slow_read_id, Error{ErrorCode::kMissed, "no flow list"});
-  EXPECT_THAT(transport_.sent_ids, ElementsAre(slow_read_id, refused_read_id, first_release_id));
+  session_.HandleReply(kStart, refused_read_id, Error{ErrorCode::kUnavailable, "not yet"});
+  EXPECT_THAT(TakeReplies(), ElementsAre("missed", "unavailable", "unavailable"));
+  EXPECT_THAT(transport_.sent_ids,
+              ElementsAre(slow_read_id, first_release_id, refused_read_id, last_read_id));
 }
 
 TEST_F(SessionTest, DeferredReleaseThatHasFailedIsNeverSent) {

@@ -76,7 +76,9 @@ except coflow.ResourceExhaustedError:
     cluster.stop_host(0)
     command = [sys.executable, "-c", program, cluster_directory / "cluster.toml"]
     thread_count = 0
-    while exit_code := subprocess.call([*build_thread_limit_prefix(thread_count), *command]):
+    while exit_code := subprocess.call(
+        [*build_thread_limit_prefix(thread_count), *command], timeout=120
+    ):
         assert exit_code == 7 and thread_count < 40
         thread_count += 1
     assert thread_count > 4

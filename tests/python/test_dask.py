@@ -890,6 +890,51 @@ def test_asynchronous_query_of_only_finished_results(dask_client, shares_event_l
         asyncio.run(run_queries())
 
 
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_query_follows_a_graph_that_the_scheduler_has_not_read(
+    dask_client, monkeypatch, is_asynchronous
+):
+    handlers = dask_client.cluster.scheduler.stream_handlers
+    update_graph = handlers["update-graph"]
+
+    async def delay_graph(**options):
+        """The second half starts after the last call, and the whole graph is never read."""
+        if len(options["keys"]) < len(outputs):
+            await asyncio.sleep(1)
+            await update_graph(**options)
+
+    async def run_queries():
+        address = dask_client.scheduler.address
+        async with distributed.Client(address, asynchronous=True, set_as_default=False) as client:
+            await client.gather(futures := client.compute(outputs[:3]))
+            futures += client.compute(outputs[3:])
+            await client.gather(client.compute(outputs))
+
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    monkeypatch.setitem(handlers, "update-graph", delay_graph)
+    with pytest.raises(coflow.DataLossError, match="earlier query"):
+        if is_asynchronous:
+            asyncio.run(run_queries())
+        else:
+            dask_client.gather(futures := dask_client.compute(outputs[:3]))
+            futures += dask_client.compute(outputs[3:])
+            dask.compute(*outputs)
+
+
+def test_client_uses_a_dataset_after_dropping_its_rejected_query(dask_client):
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    expected = dask_client.gather(futures := dask_client.compute(outputs[:3]))
+    dask_client.publish_dataset(first=futures[0])
+    dask_client.gather(futures := futures + dask_client.compute(outputs[3:]))
+    with distributed.Client(dask_client.scheduler.address, set_as_default=False) as other_client:
+        for future in other_client.compute(outputs):
+            assert isinstance(future.exception(timeout=120), coflow.DataLossError)
+            future.release()
+        wait_until(lambda: not other_client.futures)
+        row_count = other_client.submit(len, other_client.get_dataset("first"))
+        assert row_count.result(timeout=120) == len(expected[0])
+
+
 def create_failing_query(frame, directory):
     """The last of its tasks fails in a dependency, until `directory` has a file named "resume"."""
 
@@ -1275,7 +1320,7 @@ def test_result_that_is_lost_beside_a_failed_query_runs_or_fails(
     if is_consumed:
         outputs = list(map(dask.delayed(pandas.DataFrame.copy), outputs))
     futures = dask_client.compute(outputs[:3])
-    distributed.wait(futures, timeout=120)
+    expected_keys = sorted(pandas.concat(dask_client.gather(futures)).key)
     if has_failed_input:
         (cluster_directory / "input").unlink()
     futures += dask_client.compute(outputs)
@@ -1286,10 +1331,23 @@ def test_result_that_is_lost_beside_a_failed_query_runs_or_fails(
         wait_until(lambda: futures[0].status == "error")
         assert isinstance(futures[0].exception(), error_class)
     else:
-        assert dask_client.submit(pandas.concat, futures[:3]).result(timeout=120).row.is_unique
+        rows = dask_client.submit(pandas.concat, futures[:3]).result(timeout=120)
+        assert rows.row.is_unique and sorted(rows.key) == expected_keys
     assert isinstance(futures[-1].exception(timeout=120), error_class)
     (cluster_directory / "input").touch()
     assert_query_succeeds_after_cancel(dask_client, futures, frame)
+
+
+def test_result_that_is_released_behind_a_rejected_task_gets_its_error(dask_client):
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    dask_client.gather(lengths := dask_client.compute(list(map(dask.delayed(len), outputs))))
+    dask_client.gather(futures := dask_client.compute(outputs[1:]))
+    futures = dask_client.compute(outputs) + futures
+    assert isinstance(futures[0].exception(timeout=120), coflow.DataLossError)
+    holders = dask_client.who_has(lengths)
+    first_holders = holders[lengths[0].key]
+    kill_holder(dask_client, next(item for item in lengths if holders[item.key] != first_holders))
+    wait_until(lambda: lengths[0].status == "error", timeout=60)
 
 
 def test_invalid_options_are_rejected():

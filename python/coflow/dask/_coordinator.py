@@ -18,7 +18,7 @@ from distributed import SchedulerPlugin
 from coflow import DataLossError
 from coflow.dask._lineage import LineageTable
 from coflow.dask._placement import assign_buckets, choose_bucket_count, interleave_buckets
-from coflow.dask._scheduler_hooks import intercept_graphs, intercept_retries
+from coflow.dask._scheduler_hooks import intercept_graphs, intercept_releases, intercept_retries
 from coflow.dask._values import Routing, ShufflePlan, ShuffleRun
 
 DISCARD_OPERATION = "coflow-discard-run"
@@ -84,13 +84,21 @@ class Coordinator(SchedulerPlugin):
         self._lineages = LineageTable(scheduler)
         self._attempts = itertools.count()
         intercept_graphs(scheduler, self._lineages)
+        intercept_releases(scheduler, self._lineages)
         intercept_retries(scheduler, self._lineages)
 
-    def check_query(self, keys: Collection[Any], barrier_keys: list[str]) -> DataLossError | None:
+    def list_unrequested_keys(self, keys: Collection[Any]) -> list[Any]:
+        tasks = self._scheduler.tasks
+        return [key for key in keys if key not in tasks or tasks[key].state == "released"]
+
+    def check_query(
+        self, keys: Collection[Any], barrier_keys: list[str], unread_keys: list[Any]
+    ) -> DataLossError | None:
         """Returns the error of a query that requests `keys`, if their rows are known to differ."""
         task_by_key = self._scheduler.tasks
         tasks = [task_by_key[key] for key in keys if key in task_by_key]
-        return next((error for error, _ in self._lineages.check_query(tasks, barrier_keys)), None)
+        conflicts = self._lineages.check_query(tasks, barrier_keys, unread_keys)
+        return next((error for error, _ in conflicts), None)
 
     def join_run(self, plan: ShufflePlan, worker: str, input_size: int | None) -> ShuffleRun | None:
         """Returns the current run, which the first caller starts, or None if Dask dropped it."""

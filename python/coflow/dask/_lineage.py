@@ -122,6 +122,7 @@ def _release_tasks(scheduler: Any, tasks: list[Any]) -> None:
     for task in tasks:
         if task.state in _STARTED_STATES:
             scheduler.transitions({task.key: "released"}, stimulus_id)
+    resume_lost_tasks(scheduler, tasks)
     scheduler.stimulus_queue_slots_maybe_opened(stimulus_id=stimulus_id)
 
 
@@ -189,12 +190,16 @@ class LineageTable:
         return [task.key for task in tasks]
 
     def check_query(
-        self, requested_tasks: Collection[Any], graph_keys: Iterable[Any]
+        self,
+        requested_tasks: Collection[Any],
+        graph_keys: Iterable[Any],
+        unread_keys: Iterable[Any] = (),
     ) -> list[tuple[DataLossError, list[Any]]]:
         """Compares the results of earlier queries that Dask reuses, because their keys are equal.
 
         Returns an error, and the requested tasks after the barrier, for each shuffle whose reused
         results differ. If the query also needs a new run, that run's barrier compares its digest.
+        The query also requests `unread_keys`, whose tasks an earlier graph is about to create.
         """
         conflicts = []
         for barrier_key in self._lineage_by_barrier.keys() & graph_keys:
@@ -205,10 +210,12 @@ class LineageTable:
             digests = lineage.collect_digests(barrier, needed_tasks)
             if len(digests) > 1:
                 conflicts.append((_make_reuse_error(barrier), tasks))
-            elif digests and barrier in needed_tasks and not lineage.is_routed:
-                for task in tasks:
-                    if task.state in _UNSTARTED_STATES:
-                        lineage.reused_digests.setdefault(task.key, set()).update(digests)
+            elif digests:
+                keys = list(unread_keys)
+                if barrier in needed_tasks and not lineage.is_routed:
+                    keys += [task.key for task in tasks if task.state in _UNSTARTED_STATES]
+                for key in keys:
+                    lineage.reused_digests.setdefault(key, set()).update(digests)
         return conflicts
 
     def handle_query(
@@ -240,6 +247,10 @@ class LineageTable:
             task for task in graph_tasks if client not in errors_by_task.get(task.key, ())
         ]
         return exclude_finished_tasks(graph_tasks, self._barriers_by_task)
+
+    def handle_dropped_futures(self, client: str, keys: Iterable[Any]) -> None:
+        for key in self._client_errors_by_task.keys() & keys:
+            self._client_errors_by_task[key].pop(client, None)
 
     def check_retry(self, keys: Iterable[Any]) -> None:
         """Raises DataLossError if the retried tasks can get other rows than their query has."""

@@ -7,6 +7,8 @@ with the futures of the earlier queries. So only the call that submits the query
 import asyncio
 import concurrent.futures
 import functools
+import threading
+import time
 from collections.abc import Collection
 from typing import Any
 
@@ -16,19 +18,48 @@ from coflow.dask._coordinator import Coordinator, call_coordinator, is_barrier_k
 from coflow.dask._worker import call_remote_function
 
 
+_GRAPH_POLL_SECONDS = 0.02
+# A future that was unpickled can be pending without any graph.
+_GRAPH_TIMEOUT_SECONDS = 60
+
+
 def _call_coordinator(client: Any, *call: Any) -> Any:
     """Blocks, also on the event loop of an asynchronous client."""
+    if not client.asynchronous:
+        return client.run_on_scheduler(call_coordinator, *call)
     for scheduler in list(Scheduler._instances):
-        if client.asynchronous and scheduler.loop is client.loop:
-            if scheduler.id == client.scheduler_info().get("id"):
-                return call_coordinator(*call, dask_scheduler=scheduler)
+        if scheduler.loop is client.loop and scheduler.id == client.scheduler_info().get("id"):
+            return call_coordinator(*call, dask_scheduler=scheduler)
+    result: concurrent.futures.Future[Any] = concurrent.futures.Future()
 
-    async def call_scheduler() -> Any:
-        async with rpc(client.scheduler.address, connection_args=client.connection_args) as remote:
-            return await call_remote_function(remote.run_function, call_coordinator, *call)
+    async def call_scheduler() -> None:
+        try:
+            address = client.scheduler.address
+            async with rpc(address, connection_args=client.connection_args) as remote:
+                response = await call_remote_function(remote.run_function, call_coordinator, *call)
+            result.set_result(response)
+        except Exception as error:
+            result.set_exception(error)
 
-    with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        return executor.submit(asyncio.run, call_scheduler()).result()
+    # An executor would refuse the call once the main thread has ended.
+    threading.Thread(target=asyncio.run, args=[call_scheduler()]).start()
+    return result.result()
+
+
+def _wait_for_earlier_graphs(client: Any, keys: Collection[Any]) -> list[Any]:
+    """Returns the pending ones of `keys` whose graphs the scheduler has not read yet.
+
+    An asynchronous client cannot wait for them, because its event loop sends those graphs.
+    """
+    deadline = time.monotonic() + _GRAPH_TIMEOUT_SECONDS
+    while keys := [
+        key for key in keys if getattr(client.futures.get(key), "status", "") == "pending"
+    ]:
+        keys = _call_coordinator(client, Coordinator.list_unrequested_keys, keys)
+        if not keys or client.asynchronous or time.monotonic() >= deadline:
+            break
+        time.sleep(_GRAPH_POLL_SECONDS)
+    return list(keys)
 
 
 def register_query_check() -> None:
@@ -41,7 +72,8 @@ def register_query_check() -> None:
         held_keys = {key for key in keys if key in client.futures}
         if len(held_keys) > 1:
             if barrier_keys := list(filter(is_barrier_key, expr.__dask_graph__())):
-                call = Coordinator.check_query, held_keys, barrier_keys
+                unread_keys = _wait_for_earlier_graphs(client, held_keys)
+                call = Coordinator.check_query, held_keys, barrier_keys, unread_keys
                 if error := _call_coordinator(client, *call):
                     raise error
         return submit_builtin(client, expr, keys, *arguments, **options)

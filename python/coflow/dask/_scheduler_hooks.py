@@ -22,6 +22,16 @@ def intercept_graphs(scheduler: Any, lineages: LineageTable) -> None:
     scheduler._create_taskstate_from_graph = add_graph
 
 
+def intercept_releases(scheduler: Any, lineages: LineageTable) -> None:
+    release_builtin = scheduler.stream_handlers["client-releases-keys"]
+
+    def release_keys(keys: Collection[Any], client: str, **options: Any) -> None:
+        lineages.handle_dropped_futures(client, keys)
+        release_builtin(keys=keys, client=client, **options)
+
+    scheduler.stream_handlers["client-releases-keys"] = release_keys
+
+
 def intercept_retries(scheduler: Any, lineages: LineageTable) -> None:
     retry_builtin = scheduler.handlers["retry"]
 
