@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import hashlib
 import itertools
 import json
@@ -1348,6 +1349,27 @@ def test_result_that_is_released_behind_a_rejected_task_gets_its_error(dask_clie
     first_holders = holders[lengths[0].key]
     kill_holder(dask_client, next(item for item in lengths if holders[item.key] != first_holders))
     wait_until(lambda: lengths[0].status == "error", timeout=60)
+
+
+def test_restart_before_the_barrier_keeps_earlier_results(dask_client, cluster_directory):
+    def make_one_split_stale():
+        split_result_class = coflow.dask._tasks.SplitResult
+
+        def create_result(*fields):
+            result = split_result_class(*fields)
+            with contextlib.suppress(FileExistsError):
+                (cluster_directory / "stale").touch(exist_ok=False)
+                return dataclasses.replace(result, run_id=-1)
+            return result
+
+        coflow.dask._tasks.SplitResult = create_result
+
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    expected = dask_client.gather(futures := dask_client.compute(outputs[:3]))
+    dask_client.run(make_one_split_stale)
+    dask_client.compute(outputs[3]).result(timeout=120)
+    assert (cluster_directory / "stale").exists()
+    assert_partitions_equal(dask_client.submit(list, futures).result(timeout=120), expected)
 
 
 def test_invalid_options_are_rejected():

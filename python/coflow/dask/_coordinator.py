@@ -175,13 +175,13 @@ class Coordinator(SchedulerPlugin):
             state.original_restrictions.setdefault(key, restrictions)
             self._set_restrictions(key, _NO_RESTRICTIONS | {"worker_restrictions": {worker}})
 
-    def restart_shuffle(self, barrier_key: str, reason: str) -> None:
+    def restart_shuffle(self, barrier_key: str, reason: str, keeps_outputs: bool = False) -> None:
         barrier = self._scheduler.tasks.get(barrier_key)
         if barrier is None or barrier.state == "erred":
             return
         _logger.warning("restarting shuffle %s: %s", barrier_key, reason)
         # Dask applies the last entry first, and computes a released task again if it is needed.
-        tasks = [*barrier.dependents, barrier, *barrier.dependencies]
+        tasks = [*(() if keeps_outputs else barrier.dependents), barrier, *barrier.dependencies]
         stimulus_id = f"restart-{barrier_key}"
         self._discard_run(barrier_key)
         self._scheduler.transitions(

@@ -40,6 +40,8 @@ class Lineage:
     """The worker of each bucket in the latest run."""
     is_routed: bool = False
     """The latest run has passed its checks, and can still produce outputs."""
+    is_restarting: bool = False
+    """Dask is about to repeat a run that has produced nothing, which loses no result."""
     has_lost_result: bool = False
     """The next run replaces lost results. Otherwise it only serves a new query."""
     earlier_keys: set[Any] = dataclasses.field(default_factory=set)
@@ -268,8 +270,12 @@ class LineageTable:
             for other in self._lineage_by_barrier.values():
                 other.reused_digests.pop(key, None)
         if finish in ("waiting", "released", "erred") and (lineage := self.find_lineage(key)):
+            was_restarting = lineage.is_restarting
+            lineage.is_restarting = (
+                start in _PENDING_STATES and bool(task.waiters) and not lineage.is_routed
+            )
             lineage.is_routed = False
-            if finish == "waiting":
+            if finish == "waiting" and not was_restarting:
                 lineage.has_lost_result |= not stimulus_id.startswith("update-graph")
                 tasks = _list_descendants(task.dependents)
                 lineage.earlier_keys = {task.key for task in tasks if task.state in _STARTED_STATES}

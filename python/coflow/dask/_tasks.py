@@ -103,7 +103,9 @@ def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
     local_run = _wait_for_coroutine(_get_run_table().join_run(plan))
     if any(split.run_id != local_run.run.id for split in splits):
         reason = "a partition was split for an earlier run"
-        _call_coordinator(Coordinator.restart_shuffle, plan.barrier_key, reason)
+        # Any finished outputs are those of earlier runs.
+        restart_shuffle = functools.partial(Coordinator.restart_shuffle, keeps_outputs=True)
+        _call_coordinator(restart_shuffle, plan.barrier_key, reason)
         raise Reschedule
     ordered_dtypes = unite_ordered_dtypes(
         [split.ordered_dtypes for split in splits if any(split.bucket_sizes)]
