@@ -37,11 +37,11 @@ wrong answer in them follows such a loss. The rules were refined on those seeds;
 | Seed | What happens |
 |---|---|
 | 71000397 | `P2/conflict`. The lead is the only receiver, and loses the success with all its witnesses. Some other disk still has a record of it, which was not identified. |
-| 71000555 | `progress` and `leak`. After several restores, one more old disk makes host 0 conclude that another daemon has run as it. It fails requests with `unavailable`, and asks for a restart. |
+| 71000555 | `progress` and `leak`. After several restores, one more old disk makes host 0 conclude that another daemon has run as it. It fails requests with `unavailable`, and asks for a restart (K839). |
 | 71001062 | `P1/two-attempts`. All three disks of the cluster lose a success. The coflow then misses, and its partial result has an attempt that the success had rejected. |
 
 **Cost.** After two witnesses have lost their disks, a lead that restarts before it has refilled them ends its running bulk coflows. A bulk coflow
 resumes one round trip later, or an eighth of `outcome_timeout` later if a receiver is silent or catching up.
 
 **Tests.** `QuorumTest.LeadThatMayHaveLostASuccessDoesNotMissTheCoflow`, `RestoredLeadTest`, `LostCommitTest`.
-`tests/reproductions/operations/restored_cluster_undoes_release.py` is expected to fail.
+`tests/reproductions/operations/restored_cluster_undoes_release.py` and `tests/reproductions/status/many_disks_seeds_fail.py` are expected to fail.

@@ -18,7 +18,7 @@ class DrainedReceiverTest : public QuorumTest {
       return !HasFrame<StatusFrame>(datagram,
                                     [](const auto& frame) { return frame.outcome.IsSuccess(); });
     });
-    const Coflow coflow = LaunchToReceiver();
+    Coflow coflow = LaunchToReceiver();
     EXPECT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kComplete));
     GetHost(kReceiver).Kill();
     cluster->GetFabric().SetFilter(nullptr);
