@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: other
-Remaining: A sender that `Open` did not list still learns of a demotion only from its receiver, however slow that is.
+Remaining: A sender that `Open` did not list still learns of a demotion only from its receiver, and a sender or lead that itself lacks CPU time is still late.
 
 **Found by** the checks of releases 0.2.0 and 0.5.0.
 
@@ -20,4 +20,4 @@ that gets no CPU time can still take longer to read it.
 
 **Tests**: `SlowRelayTest`, whose two tests failed without the fix. `LeadPriorityTest` now drops these frames, so that it still tests the
 receiver's relay. `status/starved_receiver_priority_split` held in 3 of 3 runs, but also in 2 of 2 without the fix, so it is no evidence.
-`status/unlisted_sender_priority_split` is the same with an unlisted sender. It is expected to fail, depends on timing, and has not been seen to fail.
+`status/unlisted_sender_priority_split` stops the receiver of an unlisted sender, and is expected to fail. Its control lists the sender.

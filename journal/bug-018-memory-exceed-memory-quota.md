@@ -24,6 +24,8 @@ can exceed a small quota. So one reply and one stored flow at a time need no roo
 100 ms or is less urgent. A gather now frees the partial replies of dead senders when memory is short, as a stored coflow does (K132).
 Sent replies do not reduce the limit of reassembly, and are evicted as it grows. The first version counted them, and the independent, model-run
 test of the fix showed a gather that missed for it (`gather/retained_replies_slow_reassembly`, `SentRepliesDoNotLimitReassembly`).
+It also showed that relayed payloads got a relay's own calls refused (`gather/relay_counts_request_twice`, `RelayedRequestDoesNotDisplaceItsOwnCall`).
+They now count after those calls, and are evicted for later ones.
 
 **Its cost**: A coflow receives at most a quarter of the quota at once, instead of three times the quota. A host that is also reassembling evicts
 replies and refuses calls earlier, at half of the quota in the worst case. What the host's own jobs submit or leave unread keeps

@@ -159,5 +159,14 @@ TEST_F(SharedQuotaTest, SentRepliesDoNotLimitReassembly) {
   EXPECT_LE(peak_size + GetLeadMetrics().cached_reply_bytes, kQuotaBytes * 3 / 4);
 }
 
+TEST_F(SharedQuotaTest, RelayedRequestDoesNotDisplaceItsOwnCall) {
+  Start({.host_count = 13, .fabric = {.link_mbps = 1000}, .node = {.memory_quota_bytes = 2 << 20}});
+  for (int count = 0; count < 5; ++count) {
+    ExpectComplete(Launch(
+        {.timeout = 3s, .shards = MakeShards(12), .requests = {MakeTestPayload(0, 1'000'000)}}));
+  }
+  EXPECT_GT(cluster->SumMetrics().requests_relayed, 0);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -106,9 +106,11 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
       return MakeRoomForCall(frame.body->caller_uid, frame.body->offer->size);
     });
     if (download) return;
-  } else if (peer == gather.lead) {
-    router_.Forward(frame, payload, {deadline, grant_expiry});
   }
+  // A large payload counts in the quota once it is relayed, so this host's calls take theirs first.
+  const bool is_relay = download && peer == gather.lead;
+  const bool is_large = payload != nullptr;
+  if (is_relay && !is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
   for (const auto [host, shard_index] : frame.targets) {
     if (host != services_.options.host) continue;
     if (download) {
@@ -118,6 +120,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
                 AsBytes(download.error().message));
     }
   }
+  if (is_relay && is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
 }
 
 void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
@@ -322,8 +325,11 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
            (call_count == 0 && user_bytes + new_bytes <= reply_share * memory.quota_bytes);
   };
   for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
-    if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count))
-      return fits() && is_within_share(memory_bytes_.GetCount(uid));
+    if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count)) {
+      if (!is_within_share(memory_bytes_.GetCount(uid))) return false;
+      if (new_bytes > 0) router_.EvictRelayedPayloads(new_bytes);
+      return fits();
+    }
     Call& call = *finished_calls_.front();
     if (IsUnfinished(call)) {
       ++skipped_count;

@@ -99,6 +99,12 @@ void RequestRouter::CountRelayedPayload(CoflowKey key, Uploads& uploads,
   }
 }
 
+void RequestRouter::EvictRelayedPayloads(uint64_t size) {
+  const MemoryBudget& memory = services_.memory;
+  if (memory.GetUsedBytes() - relayed_bytes_ + size > memory.quota_bytes) return;
+  while (!relayed_keys_.empty() && !memory.HasRoom(size)) StopUploads(relayed_keys_.front());
+}
+
 void RequestRouter::HandleUploadTimeout(CoflowKey key) {
   Uploads& uploads = uploads_.at(key);
   if (services_.now >= uploads.deadline) return StopUploads(key);

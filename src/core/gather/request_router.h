@@ -54,6 +54,8 @@ class RequestRouter {
   void DemoteUploads(CoflowKey key) { sender_.MergeStatus(key, Status::kDemoted); }
   // Stops sending the payloads of a gather before its deadline.
   void StopUploads(CoflowKey key);
+  // Frees the oldest relayed payloads if that gives the quota room for `size` more bytes.
+  void EvictRelayedPayloads(uint64_t size);
 
   // Starts to receive the payload that `frame` offers. Fails if too many are arriving.
   // Unless the frame is a repetition, `reserve_memory` must first make room for the payload.

@@ -17,13 +17,13 @@ TRIAL_COUNT = 12
 MAX_SPLIT_SECONDS = 0.2
 
 
-def measure_split(context, cluster, coflow_id, cpu, is_sender_listed):
+def measure_split(context, cluster, coflow_id, cpu):
     import coflow
 
     lead, first, second = map(cluster.connect_client, (LEAD, FIRST_SENDER, SECOND_SENDER))
     flows = [
         coflow.ExpectedFlow(0, FAST_RECEIVER, FIRST_SENDER),
-        coflow.ExpectedFlow(1, SLOW_RECEIVER, SECOND_SENDER if is_sender_listed else None),
+        coflow.ExpectedFlow(1, SLOW_RECEIVER, SECOND_SENDER),
         coflow.ExpectedFlow(2, IDLE_RECEIVER, FIRST_SENDER),
     ]
     spec = lead.create_spec(coflow_id, flows, timeout=120)
@@ -51,7 +51,7 @@ def measure_split(context, cluster, coflow_id, cpu, is_sender_listed):
     return max(max(bulk_times, default=0) - max(start_time, min(demoted_times)), 0)
 
 
-def run_scenario(context, is_sender_listed=True):
+def run_scenario(context):
     cluster = context.create_cluster(range(6), ["link_mbps = 20"])
     cluster.start_cluster()
     cpu = max(os.sched_getaffinity(0))
@@ -60,11 +60,10 @@ def run_scenario(context, is_sender_listed=True):
             os.sched_setaffinity(thread_id, {cpu})
             os.setpriority(os.PRIO_PROCESS, thread_id, 19)
     for trial in range(TRIAL_COUNT):
-        split = measure_split(context, cluster, trial, cpu, is_sender_listed)
+        split = measure_split(context, cluster, trial, cpu)
         if split > MAX_SPLIT_SECONDS:
             return False, f"in trial {trial}, the senders used two DSCPs for {split * 1000:.0f} ms"
     return True, f"no split exceeded 200 ms in {TRIAL_COUNT} trials"
 
 
-if __name__ == "__main__":
-    run_reproduction(__doc__, run_scenario)
+run_reproduction(__doc__, run_scenario)
