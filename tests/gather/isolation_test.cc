@@ -11,7 +11,7 @@ class GatherIsolationTest : public GatherTest {
   void StartPublicService(SimulatedClusterOptions options) {
     options.store_kind = StoreKind::kNone;
     cluster = std::make_unique<SimulatedCluster>(options);
-    for (HostId host = 0; host < options.host_count; ++host) Serve(host, {.allow_all_users = true});
+    for (size_t host = 0; host < options.host_count; ++host) Serve(host, {.allow_all_users = true});
     cluster->RunFor(1ms);
   }
   // More gathers than the plan of host 0 has slots.
