@@ -1,7 +1,9 @@
 # K851: The client's check of a Dask query overtook its earlier graph, and missed a mix of two computations
 
-Status: fixed
+Status: partly fixed
 Severity: wrong answer
+
+Remaining: An asynchronous Dask client still mixes two computations of a changed input if it submits three overlapping queries before any has a result
 
 **Found by** the independent, model-run test of the fixes to the clients.
 
@@ -17,3 +19,4 @@ cannot, so the scheduler records the reused digests for those keys, and their ba
 
 **Tests.** `test_query_follows_a_graph_that_the_scheduler_has_not_read`, which fails without the fix. Script:
 `connectors/dask_query_check_overtakes_graph`.
+`connectors/dask_async_queries_mix_computations` shows what remains, and is expected to fail.

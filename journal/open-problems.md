@@ -41,7 +41,6 @@ The independent, model-run tests left these, most of them from reading the code.
 - Each coflow can start one flow beyond `memory_quota_bytes` while the earlier such flows are stalled or less urgent (K18). Nothing else bounds their sum.
 - A receiver that has released its `finish_late` flows while the lead is down can drain. After its removal, the returning lead still waits for it.
 - A host with a failed disk never drains, and keeps its own `lagging_witnesses` at 3.
-- An asynchronous Dask client may mix two computations if it submits three overlapping queries before any has a result (K851).
 
 ## The independent check
 

@@ -1349,6 +1349,7 @@ def test_result_that_is_released_behind_a_rejected_task_gets_its_error(dask_clie
     first_holders = holders[lengths[0].key]
     kill_holder(dask_client, next(item for item in lengths if holders[item.key] != first_holders))
     wait_until(lambda: lengths[0].status == "error", timeout=60)
+    assert isinstance(lengths[0].exception(), coflow.DataLossError)
 
 
 def test_restart_before_the_barrier_keeps_earlier_results(dask_client, cluster_directory):
