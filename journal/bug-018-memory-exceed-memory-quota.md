@@ -1,7 +1,8 @@
 # K18: One user can fill a sender's copies, and memory can exceed `memory_quota_bytes`
 
-Status: fixed
+Status: partly fixed
 Severity: other
+Remaining: A flow that finds no room is received on top of `memory_quota_bytes`: one at a time, or one for each coflow while the earlier ones are stalled or less urgent.
 
 **Found by** the checks of release 0.5.0.
 
@@ -33,3 +34,4 @@ its separate limits: the sources of `Send`, the requests of their gathers, and r
 
 **Tests**: `UserShareTest`, `SharedQuotaTest`. The five tests of the latter that measure the sum failed without the fix. Scripts:
 `one_user_fills_senders_copies`, and `gather/roles_exceed_memory_quota`, in which the daemon grew by 60 to 70 MiB in three runs.
+`gather/flow_without_room_exceeds_quota` shows one such flow, and is expected to fail.

@@ -7,12 +7,13 @@ Severity: other
 
 **Symptom.** R2: after one user's lead had crashed, 10 of 10 replies of 8 MB for another user failed with `resource_exhausted`.
 
-**Cause.** The fix of K581 let replies exceed the user's share by three quarters of the rest, and compared the user's bytes
-without the new reply.
+**Cause.** The fix of K581 lets the replies of accepted calls exceed the user's share by three quarters of the rest, and compared
+the user's bytes without the new reply.
 
-**Fix.** Beyond the share, a reply must fit in a quarter of the rest.
+**Fix.** That limit includes the new reply, so other users keep a sixteenth of the quota by default, which holds the largest
+reply. A margin of only a quarter of the rest refused the replies of `gather/unreachable_senders_starve_live_shards`, whose only
+user needs 90%.
 
-**Cost.** By default, one user's unsent replies are refused at 81% of the quota instead of 94%.
+**Cost.** A reply that would cross the limit is refused.
 
-**Tests.** `GatherIsolationTest.UnsentRepliesLeaveRoomForAnotherUser`, which failed without the fix. Script:
-`gather/unsent_replies_exceed_user_share`.
+**Tests.** `GatherIsolationTest.UnsentRepliesLeaveRoomForAnotherUser`. Script: `gather/unsent_replies_exceed_user_share`.

@@ -38,7 +38,6 @@ The independent, model-run tests left these, most of them from reading the code.
 
 - With `memory_quota_bytes` of 6 MiB, 5% loss and 12 concurrent gathers of up to 12 MB, a gather in which one shard was refused can wait until its deadline
   for another, partly received reply. This was seen only since the fix of K18, and is undiagnosed.
-- Each coflow can start one flow beyond `memory_quota_bytes` while the earlier such flows are stalled or less urgent (K18). Nothing else bounds their sum.
 - A receiver that has released its `finish_late` flows while the lead is down can drain. After its removal, the returning lead still waits for it.
 - A host with a failed disk never drains, and keeps its own `lagging_witnesses` at 3.
 

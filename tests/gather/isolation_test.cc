@@ -60,7 +60,7 @@ TEST_F(GatherIsolationTest, UnsentRepliesLeaveRoomForAnotherUser) {
   cluster->GetHost(0).Kill();
   cluster->RunFor(2s);
   cluster->GetHost(2).SetUid(kOtherUid);
-  GatherRequest request{.timeout = 2s, .shards = std::vector<ReplicaList>(4, {1})};
+  GatherRequest request{.timeout = 2s, .shards = {{1}}};
   request.service_owner_uid = kSimulatedUid;
   ExpectComplete(Launch(request, 2));
 }

@@ -320,7 +320,7 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
   const auto is_within_share = [&](uint64_t call_bytes) {
     const uint64_t user_bytes = call_bytes + router_.GetDownloadBytes(uid);
     // The calls that were accepted up to the user's share need some room for their replies.
-    const double reply_share = (1 + 3 * options.user_quota_share) / 4;
+    const double reply_share = (3 + options.user_quota_share) / 4;
     return user_bytes < options.user_quota_share * memory.quota_bytes ||
            (call_count == 0 && user_bytes + new_bytes <= reply_share * memory.quota_bytes);
   };
