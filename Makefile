@@ -64,7 +64,9 @@ build-releases:
 
 build-release-%/build/bin/coflowd:
 	git archive --prefix=build-release-$*/ $(COMMIT) | tar -x
-	$(MAKE) -C build-release-$* build
+	@$(INSTALL_PACKAGES) python
+	$(MAKE) -C build-release-$* build CMAKE_FLAGS='-DCOFLOW_BUILD_PYTHON=ON -DPython_EXECUTABLE=$(PYTHON)'
+	cmake --build build-release-$*/build -j $(JOBS) --target coflow_python
 
 # Needs root. The scripts that test upgrades also need `make build-releases`.
 test-known-issues: build-tests $(DASK_PYTHON)

@@ -232,7 +232,8 @@ class Client {
                  const ReadOptions& options = {});
 
   // Frees flows that this host received, and the senders' copies; all if `flow_ids` is empty.
-  // The result arrives once the release is durable: Release always forces a sync.
+  // The result arrives once the release is durable: Release always forces a sync. It waits for
+  // this client's earlier Reads of the coflow, and frees nothing if one fails to return its flows.
   Result<> Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids = {});
   void ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids, Callback<> on_result,
                     bool force_sync = false);

@@ -390,7 +390,8 @@ coflow_error coflow_read_flow_bytes(const coflow_read_result* result, size_t flo
                                     uint64_t offset, void* destination, size_t size);
 /* Accepts NULL. */
 void coflow_free_read_result(coflow_read_result* result);
-/* Durably frees this host's flows and the senders' copies; all if `flow_id_count` is 0. */
+/* Durably frees this host's flows and the senders' copies; all if `flow_id_count` is 0. Waits for
+ * the client's earlier reads of the coflow, and frees nothing if one fails to return its flows. */
 coflow_error coflow_release(coflow_client* client, const char* spec, const uint64_t* flow_ids,
                             size_t flow_id_count);
 

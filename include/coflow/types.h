@@ -125,7 +125,7 @@ struct StatusUpdate {
   bool at_risk = false;        // The status may not be known before the deadline.
   bool finished_late = false;  // Missed with finish_late, and now wholly synced.
   MissReason miss_reason = MissReason::kNone;
-  std::optional<Time> deadline;  // Never later than the true deadline; absent until derived.
+  std::optional<Time> deadline;  // Never later than the true deadline; absent while unknown.
   // Missed, at the lead: the flows that no receiver had confirmed.
   std::vector<ExpectedFlow> late_flows;
   // With at_risk: a receiver of a bulk coflow that has stopped responding to the lead.
