@@ -936,6 +936,25 @@ def test_client_uses_a_dataset_after_dropping_its_rejected_query(dask_client):
         assert row_count.result(timeout=120) == len(expected[0])
 
 
+def test_rejected_query_is_not_published(dask_client):
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    dask_client.gather(futures := dask_client.compute(outputs[:3]))
+    dask_client.gather(futures := futures + dask_client.compute(outputs[3:]))
+    with distributed.Client(dask_client.scheduler.address, set_as_default=False) as other_client:
+        rejected_futures = other_client.compute(outputs)
+        with pytest.raises(coflow.DataLossError, match="earlier query"):
+            other_client.publish_dataset(rows=rejected_futures)
+        assert not dask_client.list_datasets()
+        for future in futures + rejected_futures:
+            future.release()
+        wait_until(
+            lambda: dask_client.run_on_scheduler(lambda dask_scheduler: not dask_scheduler.tasks)
+        )
+        other_client.publish_dataset(rows=other_client.compute(outputs))
+    rows = dask_client.submit(pandas.concat, dask_client.get_dataset("rows")).result(timeout=120)
+    assert sorted(rows.row) == list(range(ROW_COUNT))
+
+
 def create_failing_query(frame, directory):
     """The last of its tasks fails in a dependency, until `directory` has a file named "resume"."""
 

@@ -18,7 +18,12 @@ from distributed import SchedulerPlugin
 from coflow import DataLossError
 from coflow.dask._lineage import LineageTable
 from coflow.dask._placement import assign_buckets, choose_bucket_count, interleave_buckets
-from coflow.dask._scheduler_hooks import intercept_graphs, intercept_releases, intercept_retries
+from coflow.dask._scheduler_hooks import (
+    intercept_datasets,
+    intercept_graphs,
+    intercept_releases,
+    intercept_retries,
+)
 from coflow.dask._values import Routing, ShufflePlan, ShuffleRun
 
 DISCARD_OPERATION = "coflow-discard-run"
@@ -83,6 +88,7 @@ class Coordinator(SchedulerPlugin):
         self._state_by_barrier: dict[str, _RunState] = {}
         self._lineages = LineageTable(scheduler)
         self._attempts = itertools.count()
+        intercept_datasets(scheduler, self._lineages)
         intercept_graphs(scheduler, self._lineages)
         intercept_releases(scheduler, self._lineages)
         intercept_retries(scheduler, self._lineages)

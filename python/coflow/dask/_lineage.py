@@ -254,6 +254,12 @@ class LineageTable:
         for key in self._client_errors_by_task.keys() & keys:
             self._client_errors_by_task[key].pop(client, None)
 
+    def check_dataset(self, client: str, keys: Iterable[Any]) -> None:
+        """Raises the error of a future that failed only for `client`: a dataset would lack it."""
+        for key in keys:
+            if error := self._client_errors_by_task.get(key, {}).get(client):
+                raise error.with_traceback(None)
+
     def check_retry(self, keys: Iterable[Any]) -> None:
         """Raises DataLossError if the retried tasks can get other rows than their query has."""
         ancestors = _find_ancestors(*(self._scheduler.tasks[key] for key in keys))

@@ -32,6 +32,25 @@ def intercept_releases(scheduler: Any, lineages: LineageTable) -> None:
     scheduler.stream_handlers["client-releases-keys"] = release_keys
 
 
+def intercept_datasets(scheduler: Any, lineages: LineageTable) -> None:
+    if (extension := scheduler.extensions.get("publish")) is None:
+        return
+    publish_builtin = scheduler.handlers["publish_put"]
+
+    async def publish_datasets(
+        keys: Collection[Collection[Any]], client: str, uid: str, **options: Any
+    ) -> None:
+        # The call can overtake the graph, which the client sends on its batched stream.
+        await extension._sync_batched_send(client, uid)
+        for dataset_keys in keys:
+            lineages.check_dataset(client, dataset_keys)
+        # The wait has consumed the event for `uid`, which `publish_builtin` also waits for.
+        extension.flush_batched_send(client, uid)
+        await publish_builtin(keys=keys, client=client, uid=uid, **options)
+
+    scheduler.handlers["publish_put"] = publish_datasets
+
+
 def intercept_retries(scheduler: Any, lineages: LineageTable) -> None:
     retry_builtin = scheduler.handlers["retry"]
 
