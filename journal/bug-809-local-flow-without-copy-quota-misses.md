@@ -9,7 +9,7 @@ Severity: other
 
 **Cause.** The receiver offered the copy for ever, because a refusal did not say whether it was temporary.
 
-**Fix.** CopyResult has a trailing `is_over_quota`. If a first copy gets that after eight refusals, the receiver logs the cause and refuses the
+**Fix.** CopyResult has a trailing `is_over_quota`. If a first copy gets that from every host (K884), the receiver logs the cause and refuses the
 coflow, as for its own quota, and the local `Send` fails with `resource_exhausted`.
 
 **Cost.** One field. Such a coflow no longer waits for a release to free the room. A host of 0.5.0 does not send the field.

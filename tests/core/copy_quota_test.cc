@@ -125,6 +125,16 @@ TEST_F(CopyQuotaTest, LocalFlowWhoseCopyFitsNowhereIsRefused) {
   EXPECT_EQ(StoreFlow(0, 0, 40'000), std::nullopt);
 }
 
+TEST_F(CopyQuotaTest, LocalFlowWaitsForARestartingHostThatHasRoom) {
+  ASSERT_EQ(StoreFlow(1, 2, 40'000), std::nullopt);
+  ASSERT_EQ(StoreFlow(2, 1, 40'000), std::nullopt);
+  GetHost(3).Kill();
+  const Coflow coflow = Launch(0, {.timeout = 60s, .flows = {{0, 0, 0}}}, 40'000);
+  cluster->RunFor(3s);
+  ASSERT_TRUE(GetHost(3).Start());
+  EXPECT_EQ(GetError(coflow.sends[0]), std::nullopt);
+}
+
 TEST_F(CopyQuotaTest, HandoverMayExceedTheShare) {
   ASSERT_EQ(StoreFlow(0, 3, 1000), std::nullopt);
   ASSERT_EQ(StoreFlow(1, 2, 60'000), std::nullopt);

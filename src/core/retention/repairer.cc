@@ -121,7 +121,7 @@ void Repairer::SweepSlice() {
       const Id id{holding.key, flow.attempt.flow_id};
       // The holder's confirmation no longer counts, so the manifest must not be sealed.
       if (holding.state == HoldingState::kOpen && flow.state == FlowState::kStored)
-        uncopied_flows_.emplace(id);
+        uncopied_flows_.try_emplace(id);
       if (!is_lost->second) {
         EnqueueFlow(flow.holder, {id});
       } else if (flow.state == FlowState::kStored) {
@@ -173,7 +173,7 @@ void Repairer::ScheduleRoutineSweep() {
 
 void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay) {
   const Id id{holding.key, flow.attempt.flow_id};
-  uncopied_flows_.insert(id);
+  uncopied_flows_.try_emplace(id);
   if (flow.holder == services_.options.host) return AssignHolder(holding, flow, 0);
   if (delay == 0s) return EnqueueFlow(flow.holder, {id});
   awaited_copies_.emplace_back(services_.now + delay, id);
@@ -246,13 +246,18 @@ void Repairer::MarkLost(Holding& holding, const ManifestFlow& flow) {
 
 bool Repairer::HasUncopiedFlows(CoflowKey key) const {
   const auto next = uncopied_flows_.lower_bound({key, 0});
-  return next != uncopied_flows_.end() && next->first == key;
+  return next != uncopied_flows_.end() && next->first.first == key;
 }
 
-bool Repairer::IsLastCandidate(HostId peer, CoflowKey key, FlowId flow_id) const {
-  const auto task = tasks_.find({key, flow_id});
-  return task != tasks_.end() && task->second.holder == peer && task->second.is_first_copy &&
-         task->second.refusal_count >= 2 * RepairTuning::kMaxAlternativeHolderCount;
+bool Repairer::RecordQuotaRefusal(HostId peer, CoflowKey key, FlowId flow_id) {
+  const auto flow = uncopied_flows_.find({key, flow_id});
+  if (flow == uncopied_flows_.end()) return false;
+  const Membership& membership = *services_.options.membership;
+  std::vector<HostId>& hosts = flow->second;
+  std::erase_if(hosts, [&](HostId host) { return host == peer || !membership.Contains(host); });
+  hosts.push_back(peer);
+  return std::ssize(hosts) + 1 >=
+         std::ranges::count_if(membership.link_mbps, [](double rate) { return rate > 0; });
 }
 
 std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
@@ -457,12 +462,12 @@ void Repairer::HandleChange(const Holding& holding) {
     if (holding.manifest->CountFlows(FlowState::kReleased) == 0) return;
     // A released flow needs no second copy, so the coflow must not wait for one.
     for (auto next = uncopied_flows_.lower_bound(first);
-         next != uncopied_flows_.end() && *next <= last;) {
-      if (FindFlow(*next).second != nullptr) {
+         next != uncopied_flows_.end() && next->first <= last;) {
+      if (FindFlow(next->first).second != nullptr) {
         ++next;
         continue;
       }
-      FinishTask(holding.key, next->second);
+      FinishTask(holding.key, next->first.second);
       next = uncopied_flows_.erase(next);
       inventory_.NoteChange(holding.key);
     }

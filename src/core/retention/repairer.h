@@ -49,9 +49,8 @@ class Repairer {
   // A missing flow is stored again.
   void HandleRecovery(CoflowKey key, FlowId flow_id);
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
-  // Whether `peer` was offered the first copy of the flow after the other candidates had refused
-  // it.
-  [[nodiscard]] bool IsLastCandidate(HostId peer, CoflowKey key, FlowId flow_id) const;
+  // Returns true once the quota of every other host has refused the first copy of the flow.
+  bool RecordQuotaRefusal(HostId peer, CoflowKey key, FlowId flow_id);
   // Of a copy that this host sent or requested as the flow's receiver.
   void HandleResult(HostId peer, const CopyResultFrame& frame);
   // Call after any change of the holding.
@@ -138,7 +137,8 @@ class Repairer {
   std::map<QueueId, HolderQueue> queues_;
   absl::btree_set<QueueId> ready_queues_;  // They may be able to start a task.
   std::map<Id, Task> tasks_;
-  absl::btree_set<Id> uncopied_flows_;              // Those of RequireCopy.
+  // The flows of RequireCopy, each with the hosts whose quota has refused it.
+  absl::btree_map<Id, std::vector<HostId>> uncopied_flows_;
   std::deque<std::pair<Time, Id>> awaited_copies_;  // Until their holders are asked.
   Timer timer_;
   Timer awaited_copy_timer_;

@@ -317,7 +317,7 @@ void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
   }
   if (const FlowId flow_id = frame.attempt.flow_id;
       frame.is_over_quota && receiver == services_.options.host &&
-      repairer_.IsLastCandidate(destination, frame.key, flow_id)) {
+      repairer_.RecordQuotaRefusal(destination, frame.key, flow_id)) {
     const Error cause =
         MakeError(ErrorCode::kResourceExhausted,
                   "no host takes the second copy of flow {} ({} bytes); on host {} it "
