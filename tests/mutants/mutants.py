@@ -130,7 +130,13 @@ MUTANTS = [
     Mutant(
         "seal-without-second-copy",
         "P1/lost-data",
-        [("core/retention/repairer.cc", "uncopied_flows_.insert(id);", "return;")],
+        [
+            (
+                "core/retention/repairer.cc",
+                "uncopied_flows_.try_emplace(id); if (flow.holder",
+                "return; if (flow.holder",
+            )
+        ],
     ),
     Mutant(
         "hide-moved-receivers",
