@@ -1,7 +1,9 @@
 # K809: A local flow whose second copy fits no host's quota waits for the deadline
 
-Status: fixed
+Status: partly fixed
 Severity: other
+
+Remaining: A local flow whose second copy fits no quota still waits for its deadline while any host is silent, has no data directory or has a full disk
 
 **Found by** the independent, model-run test of the store's fixes. The fix of K725 made it commoner.
 
@@ -15,3 +17,4 @@ coflow, as for its own quota, and the local `Send` fails with `resource_exhauste
 **Cost.** One field. Such a coflow no longer waits for a release to free the room. A host of 0.5.0 does not send the field.
 
 **Tests.** `CopyQuotaTest.LocalFlowWhoseCopyFitsNowhereIsRefused` fails without the fix. Script: `store/local_flow_without_copy_quota_misses`.
+`store/local_flow_waits_for_dead_host` is expected to fail.

@@ -1,7 +1,9 @@
 # K864: One user's unsent replies take 97% of a shard's quota
 
-Status: fixed
+Status: partly fixed
 Severity: other
+
+Remaining: One user's unsent replies can still take 94% of a shard's `memory_quota_bytes`, although `user_quota_share` is 0.75
 
 **Found by** the independent, model-run test of the core.
 
@@ -17,3 +19,5 @@ user needs 90%.
 **Cost.** A reply that would cross the limit is refused.
 
 **Tests.** `GatherIsolationTest.UnsentRepliesLeaveRoomForAnotherUser`. Script: `gather/unsent_replies_exceed_user_share`.
+The test asks for one reply, and fails without the fix. Its first version asked for four, which only the narrower margin allows;
+`gather/unsent_replies_leave_little_room` keeps that case, and is expected to fail.

@@ -12,7 +12,8 @@ Severity: other
 **Fix.** It gives up only once the quota of every other host has refused the copy.
 
 **Cost.** If all hosts are full, the refusal takes about 100 ms for each. While one is silent or has no data directory, the flow waits for
-it until the deadline.
+it until the deadline. So it does for a full disk.
+A host that frees room after its refusal still counts as full for that flow.
 
 **Tests.** `CopyQuotaTest.LocalFlowWaitsForARestartingHostThatHasRoom`, which failed without the fix. Scripts:
 `store/restart_of_free_host_refuses_local_flow` and `store/local_flow_refused_despite_free_hosts`.

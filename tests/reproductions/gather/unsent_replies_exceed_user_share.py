@@ -15,7 +15,7 @@ OTHER_UID = 12345
 PROBE_COUNT = 10
 
 
-def check_promise(arguments):
+def check_promise(arguments, reply_count=1):
     with support.Cluster(arguments.build_directory, 3) as cluster:
         cluster.start_server(1, thread_count=40)
         os.chmod(cluster.directory, 0o755)
@@ -35,12 +35,13 @@ def check_promise(arguments):
         time.sleep(4)
         errors = []
         for _ in range(PROBE_COUNT):
-            gather = other_caller.gather("other", [1], timeout=2)
+            gather = other_caller.gather("other", [1] * reply_count, timeout=2)
             errors += [reply.error for reply in gather if reply.error]
         return bool(errors), (
-            f"after {len(gathers)} calls of another user, {len(errors)} of {PROBE_COUNT} calls of "
+            f"after {len(gathers)} calls of another user, {len(errors)} calls of "
             f"uid {OTHER_UID} failed: {errors[:1]}"
         )
 
 
-support.run_reproduction(check_promise, __doc__)
+if __name__ == "__main__":
+    support.run_reproduction(check_promise, __doc__)

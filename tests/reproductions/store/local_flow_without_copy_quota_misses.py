@@ -11,13 +11,15 @@ import subprocess
 from support import MIB, Cluster, generate_payload, run_scenario
 
 
-def check_local_flow(context):
+def check_local_flow(context, has_dead_host=False):
     coflow = context.coflow
-    cluster = Cluster(context, 3, [f"storage_quota_bytes = {64 * MIB}"])
+    cluster = Cluster(context, 3 + has_dead_host, [f"storage_quota_bytes = {64 * MIB}"])
     cluster.start_hosts()
     payload = generate_payload(0, 30 * MIB)
     cluster.store_flows(1, 2, [payload])
     cluster.store_flows(2, 1, [payload])
+    if has_dead_host:
+        cluster.kill_host(3)
     client = cluster.connect_client(0)
     flows = [coflow.ExpectedFlow(0, 0)]
     spec = client.create_spec(100, flows, timeout=20)
@@ -34,4 +36,5 @@ def check_local_flow(context):
     return []
 
 
-run_scenario(check_local_flow, __doc__)
+if __name__ == "__main__":
+    run_scenario(check_local_flow, __doc__)
