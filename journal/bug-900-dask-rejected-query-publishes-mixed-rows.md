@@ -1,9 +1,7 @@
 # K900: A rejected Dask query could be published, and its dataset mixed two computations
 
-Status: partly fixed
+Status: fixed
 Severity: wrong answer
-
-Remaining: The futures of a Dask query that was rejected for mixing two computations of a changed input lose their error in a `distributed.Queue`, and probably in a `distributed.Variable`, and then return the mixed rows
 
 **Found by** the independent, model-run test of the latest fixes.
 
@@ -14,11 +12,11 @@ all outputs. The dataset lacked 25% of the rows, with no error.
 without that error, and since the fix of K852 the client's own error ends with its futures.
 
 **Fix.** `publish_dataset` raises the `DataLossError` of such a future and publishes nothing. The scheduler checks after
-it has read the client's graphs. `Queue.put` and `Variable.set` neither name their client nor wait for its graphs, so
-this check cannot serve them.
+it has read the client's graphs. `Queue.put` and `Variable.set` do not name their client to the scheduler, so the client
+checks those itself, after a marker has made the round trip behind its graphs.
 
-**Cost.** One lookup for each published key.
+**Cost.** One lookup for each published key. The first `put` or `set` of a future after a graph of several keys waits
+until the scheduler has read that graph.
 
-**Tests.** `test_rejected_query_is_not_published`, which fails without the fix. Script:
-`connectors/dask_rejected_query_publishes_mixed_rows`.
-`connectors/dask_rejected_query_enqueues_mixed_rows` shows what remains, and is expected to fail. `Variable` was not run.
+**Tests.** `test_rejected_query_is_not_published` and `test_rejected_query_is_not_shared`, which fail without the fix.
+Scripts: `connectors/dask_rejected_query_publishes_mixed_rows`, `connectors/dask_rejected_query_enqueues_mixed_rows`.

@@ -922,6 +922,67 @@ def test_query_follows_a_graph_that_the_scheduler_has_not_read(
             dask.compute(*outputs)
 
 
+@pytest.mark.parametrize("is_deterministic", [False, True])
+@pytest.mark.parametrize("has_finished_outputs", [False, True])
+def test_asynchronous_query_follows_two_unread_graphs(
+    dask_client, monkeypatch, is_deterministic, has_finished_outputs
+):
+    scheduler = dask_client.cluster.scheduler
+    update_graph = scheduler.stream_handlers["update-graph"]
+
+    async def delay_graph(**options):
+        """Each half ends before the next starts, and the whole graph is never read."""
+        if len(options["keys"]) < len(outputs):
+            await update_graph(**options)
+            while not scheduler.is_idle:
+                await asyncio.sleep(0.01)
+
+    async def run_queries():
+        async with distributed.Client(
+            scheduler.address, asynchronous=True, set_as_default=False
+        ) as client:
+            futures = client.compute(outputs[:3]) + client.compute(outputs[3:])
+            futures += client.compute(outputs)
+            return await client.gather(futures[INPUT_COUNT:])
+
+    frame = create_dask_frame() if is_deterministic else create_randomly_keyed_frame()
+    outputs, finished_futures = frame.shuffle("key", shuffle_method="coflow").to_delayed(), []
+    if has_finished_outputs:  # Then no query runs a barrier.
+        for query in (outputs[:3], outputs[3:]):
+            finished_futures += dask_client.compute(query)
+            dask_client.gather(finished_futures)
+        outputs = [output.copy() for output in outputs]
+    monkeypatch.setitem(scheduler.stream_handlers, "update-graph", delay_graph)
+    error_scope = pytest.raises(coflow.DataLossError, match="earlier query")
+    with contextlib.nullcontext() if is_deterministic else error_scope:
+        assert sorted(pandas.concat(asyncio.run(run_queries())).row) == list(range(ROW_COUNT))
+
+
+def test_ended_query_does_not_constrain_later_queries_of_its_keys(dask_client):
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    dask_client.gather(dask_client.compute(outputs) + dask_client.compute(outputs))
+    wait_until(lambda: not dask_client.cluster.scheduler.tasks)
+    dask_client.gather(futures := dask_client.compute(outputs[:3]))
+    assert len(dask_client.gather(futures + dask_client.compute(outputs[3:]))) == INPUT_COUNT
+
+
+@pytest.mark.parametrize("container_class", [distributed.Queue, distributed.Variable])
+def test_rejected_query_is_not_shared(dask_client, container_class):
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    expected = dask_client.gather(futures := dask_client.compute(outputs[:3]))
+    dask_client.gather(futures := futures + dask_client.compute(outputs[3:]))
+    with distributed.Client(dask_client.scheduler.address, set_as_default=False) as other_client:
+        container = container_class("rows", other_client)
+        share_future = container.put if container_class is distributed.Queue else container.set
+        for future in other_client.compute(outputs):
+            with pytest.raises(coflow.DataLossError, match="earlier query"):
+                share_future(future)
+            future.release()
+        wait_until(lambda: not other_client.futures)
+        share_future(other_client.compute(outputs[:3])[0])
+        assert_partitions_equal([container.get().result(timeout=120)], expected[:1])
+
+
 def test_client_uses_a_dataset_after_dropping_its_rejected_query(dask_client):
     outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
     expected = dask_client.gather(futures := dask_client.compute(outputs[:3]))

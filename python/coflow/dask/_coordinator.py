@@ -16,7 +16,7 @@ from typing import Any
 from distributed import SchedulerPlugin
 
 from coflow import DataLossError
-from coflow.dask._lineage import LineageTable
+from coflow.dask._lineage import AnnouncedQuery, LineageTable
 from coflow.dask._placement import assign_buckets, choose_bucket_count, interleave_buckets
 from coflow.dask._scheduler_hooks import (
     intercept_datasets,
@@ -28,6 +28,7 @@ from coflow.dask._values import Routing, ShufflePlan, ShuffleRun
 
 DISCARD_OPERATION = "coflow-discard-run"
 MARKER_OPERATION = "coflow-stream-marker"
+QUERY_SENT_OPERATION = "coflow-query-sent"
 
 _BARRIER_PREFIX = "coflow-barrier-"
 # The number of tasks from a barrier to the merge of its output with another shuffle's.
@@ -92,19 +93,15 @@ class Coordinator(SchedulerPlugin):
         intercept_graphs(scheduler, self._lineages)
         intercept_releases(scheduler, self._lineages)
         intercept_retries(scheduler, self._lineages)
+        scheduler.stream_handlers[QUERY_SENT_OPERATION] = self._lineages.end_announcement
 
     def list_unrequested_keys(self, keys: Collection[Any]) -> list[Any]:
         tasks = self._scheduler.tasks
         return [key for key in keys if key not in tasks or tasks[key].state == "released"]
 
-    def check_query(
-        self, keys: Collection[Any], barrier_keys: list[str], unread_keys: list[Any]
-    ) -> DataLossError | None:
-        """Returns the error of a query that requests `keys`, if their rows are known to differ."""
-        task_by_key = self._scheduler.tasks
-        tasks = [task_by_key[key] for key in keys if key in task_by_key]
-        conflicts = self._lineages.check_query(tasks, barrier_keys, unread_keys)
-        return next((error for error, _ in conflicts), None)
+    def announce_query(self, query: AnnouncedQuery) -> DataLossError | None:
+        """Unless it returns an error, send QUERY_SENT_OPERATION after the graph of `query`."""
+        return self._lineages.announce_query(query)
 
     def join_run(self, plan: ShufflePlan, worker: str, input_size: int | None) -> ShuffleRun | None:
         """Returns the current run, which the first caller starts, or None if Dask dropped it."""
@@ -206,6 +203,9 @@ class Coordinator(SchedulerPlugin):
             if worker in state.list_participants():
                 self.restart_shuffle(barrier_key, f"worker {worker} left")
         self._lineages.handle_lost_results()
+
+    def remove_client(self, scheduler: Any, client: str) -> None:
+        self._lineages.end_announcement(client)
 
     def valid_workers_downscaling(self, scheduler: Any, workers: list[Any]) -> list[Any]:
         """An adaptive cluster keeps the workers of a run, which look idle but hold its spools."""

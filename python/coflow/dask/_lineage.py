@@ -8,7 +8,7 @@ outputs together have it twice or not at all. The functions here run on the sche
 import dataclasses
 import graphlib
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
 from distributed.core import error_message
@@ -27,6 +27,21 @@ _PENDING_STATES = ("waiting", "no-worker", "queued", "processing")
 _UNSTARTED_STATES = ("released", "waiting")
 
 _logger = logging.getLogger("coflow.dask")
+
+
+class RejectedQueryError(DataLossError):
+    """The error of one client's future, whose task has not failed because another query uses it."""
+
+
+@dataclasses.dataclass
+class AnnouncedQuery:
+    """A query whose client can fetch results before the scheduler has read its graph."""
+
+    id: str
+    client: str
+    keys: set[Any]
+    """The requested keys of which the client already had futures."""
+    barrier_keys: list[str]
 
 
 @dataclasses.dataclass
@@ -148,6 +163,7 @@ class LineageTable:
         self._barriers_by_task: dict[Any, set[str]] = {}
         # By the key of a started task, and then by each client whose future of it has failed.
         self._client_errors_by_task: dict[Any, dict[str, DataLossError]] = {}
+        self._announced_query_by_id: dict[str, AnnouncedQuery] = {}
 
     def find_lineage(self, barrier_key: str) -> Lineage | None:
         return self._lineage_by_barrier.get(barrier_key)
@@ -191,17 +207,28 @@ class LineageTable:
         _release_tasks(self._scheduler, tasks)
         return [task.key for task in tasks]
 
-    def check_query(
-        self,
-        requested_tasks: Collection[Any],
-        graph_keys: Iterable[Any],
-        unread_keys: Iterable[Any] = (),
+    def announce_query(self, query: AnnouncedQuery) -> DataLossError | None:
+        """Returns the error of `query`, or else checks it again for each graph that precedes it."""
+        task_by_key = self._scheduler.tasks
+        tasks = [task_by_key[key] for key in query.keys if key in task_by_key]
+        for error, _ in self._check_query(tasks, query.barrier_keys):
+            return error
+        self._announced_query_by_id[query.id] = query
+        return None
+
+    def end_announcement(self, client: str, query_id: str | None = None) -> None:
+        """Without `query_id`, ends all those of `client`."""
+        for query in list(self._announced_query_by_id.values()):
+            if query.client == client and query_id in (None, query.id):
+                del self._announced_query_by_id[query.id]
+
+    def _check_query(
+        self, requested_tasks: Collection[Any], graph_keys: Iterable[Any]
     ) -> list[tuple[DataLossError, list[Any]]]:
         """Compares the results of earlier queries that Dask reuses, because their keys are equal.
 
         Returns an error, and the requested tasks after the barrier, for each shuffle whose reused
         results differ. If the query also needs a new run, that run's barrier compares its digest.
-        The query also requests `unread_keys`, whose tasks an earlier graph is about to create.
         """
         conflicts = []
         for barrier_key in self._lineage_by_barrier.keys() & graph_keys:
@@ -212,12 +239,10 @@ class LineageTable:
             digests = lineage.collect_digests(barrier, needed_tasks)
             if len(digests) > 1:
                 conflicts.append((_make_reuse_error(barrier), tasks))
-            elif digests:
-                keys = list(unread_keys)
-                if barrier in needed_tasks and not lineage.is_routed:
-                    keys += [task.key for task in tasks if task.state in _UNSTARTED_STATES]
-                for key in keys:
-                    lineage.reused_digests.setdefault(key, set()).update(digests)
+            elif digests and barrier in needed_tasks and not lineage.is_routed:
+                for task in tasks:
+                    if task.state in _UNSTARTED_STATES:
+                        lineage.reused_digests.setdefault(task.key, set()).update(digests)
         return conflicts
 
     def handle_query(
@@ -229,7 +254,8 @@ class LineageTable:
             barriers = map(scheduler.tasks.get, self._lineage_by_barrier.keys() & graph_keys)
             clear_dropped_errors(scheduler, _list_descendants(barriers))
         requested_tasks = [scheduler.tasks[key] for key in requested_keys]
-        conflicts = self.check_query(requested_tasks, graph_keys)
+        conflicts = self._check_query(requested_tasks, graph_keys)
+        conflicts += self._check_announced_queries(client, requested_keys)
         for task in graph_tasks:
             errors = self._client_errors_by_task.get(task.key, {})
             if client in errors and graph_keys.isdisjoint(self._barriers_by_task[task.key]):
@@ -329,11 +355,23 @@ class LineageTable:
         self._barriers_by_task.clear()
         self._client_errors_by_task.clear()
 
+    def _check_announced_queries(
+        self, client: str, requested_keys: set[Any]
+    ) -> Iterator[tuple[DataLossError, list[Any]]]:
+        """The futures of `requested_keys` can also be those of a later query of `client`."""
+        task_by_key = self._scheduler.tasks
+        for query in self._announced_query_by_id.values():
+            if query.client == client and not query.keys.isdisjoint(requested_keys):
+                known_tasks = [task_by_key[key] for key in query.keys if key in task_by_key]
+                for error, tasks in self._check_query(known_tasks, query.barrier_keys):
+                    yield error, [task for task in tasks if task.key in requested_keys]
+
     def _reject_tasks(
         self, client: str, requested_keys: set[Any], tasks: list[Any], error: DataLossError
     ) -> None:
         """A started task serves another query, so it only leaves this one's `requested_keys`."""
-        scheduler, exception = self._scheduler, error_message(error)["exception"]
+        scheduler = self._scheduler
+        exception = error_message(RejectedQueryError(*error.args))["exception"]
         for task in tasks:
             is_held = scheduler.clients.get(client) in (task.who_wants or ())
             if task.state in _UNSTARTED_STATES:

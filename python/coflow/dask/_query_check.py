@@ -6,15 +6,24 @@ with the futures of the earlier queries. So only the call that submits the query
 
 import asyncio
 import concurrent.futures
+import contextlib
 import functools
 import threading
 import time
-from collections.abc import Collection
+import uuid
+from collections.abc import Collection, Iterator
 from typing import Any
 
 from distributed import Client, Scheduler, rpc
 
-from coflow.dask._coordinator import Coordinator, call_coordinator, is_barrier_key
+from coflow.dask._coordinator import (
+    QUERY_SENT_OPERATION,
+    Coordinator,
+    call_coordinator,
+    is_barrier_key,
+)
+from coflow.dask._lineage import AnnouncedQuery
+from coflow.dask._sharing_check import record_submitted_query
 from coflow.dask._worker import call_remote_function
 
 
@@ -46,20 +55,36 @@ def _call_coordinator(client: Any, *call: Any) -> Any:
     return result.result()
 
 
-def _wait_for_earlier_graphs(client: Any, keys: Collection[Any]) -> list[Any]:
-    """Returns the pending ones of `keys` whose graphs the scheduler has not read yet.
+def _wait_for_earlier_graphs(client: Any, keys: Collection[Any]) -> None:
+    """Waits until the scheduler has read the graphs of the pending ones of `keys`.
 
-    An asynchronous client cannot wait for them, because its event loop sends those graphs.
+    An asynchronous client cannot, because its event loop sends those graphs. A conflict then fails
+    the futures that the query shares with them, when the scheduler reads them.
     """
     deadline = time.monotonic() + _GRAPH_TIMEOUT_SECONDS
-    while keys := [
-        key for key in keys if getattr(client.futures.get(key), "status", "") == "pending"
-    ]:
-        keys = _call_coordinator(client, Coordinator.list_unrequested_keys, keys)
-        if not keys or client.asynchronous or time.monotonic() >= deadline:
-            break
+    while not client.asynchronous and time.monotonic() < deadline:
+        keys = [key for key in keys if getattr(client.futures.get(key), "status", "") == "pending"]
+        keys = keys and _call_coordinator(client, Coordinator.list_unrequested_keys, keys)
+        if not keys:
+            return
         time.sleep(_GRAPH_POLL_SECONDS)
-    return list(keys)
+
+
+@contextlib.contextmanager
+def _announce_query(client: Any, expr: Any, keys: Collection[Any]) -> Iterator[None]:
+    held_keys = {key for key in keys if key in client.futures}
+    barrier_keys = list(filter(is_barrier_key, expr.__dask_graph__())) if len(held_keys) > 1 else []
+    if not barrier_keys:
+        yield
+        return
+    _wait_for_earlier_graphs(client, held_keys)
+    query = AnnouncedQuery(uuid.uuid4().hex, client.id, held_keys, barrier_keys)
+    if error := _call_coordinator(client, Coordinator.announce_query, query):
+        raise error
+    try:
+        yield
+    finally:
+        client._send_to_scheduler({"op": QUERY_SENT_OPERATION, "query_id": query.id})
 
 
 def register_query_check() -> None:
@@ -69,13 +94,9 @@ def register_query_check() -> None:
     def submit_graph(
         client: Any, expr: Any, keys: Collection[Any], *arguments: Any, **options: Any
     ) -> Any:
-        held_keys = {key for key in keys if key in client.futures}
-        if len(held_keys) > 1:
-            if barrier_keys := list(filter(is_barrier_key, expr.__dask_graph__())):
-                unread_keys = _wait_for_earlier_graphs(client, held_keys)
-                call = Coordinator.check_query, held_keys, barrier_keys, unread_keys
-                if error := _call_coordinator(client, *call):
-                    raise error
-        return submit_builtin(client, expr, keys, *arguments, **options)
+        with _announce_query(client, expr, keys):
+            futures = submit_builtin(client, expr, keys, *arguments, **options)
+        record_submitted_query(client, keys)
+        return futures
 
     Client._graph_to_futures = submit_graph
