@@ -15,7 +15,12 @@ from coflow._waiting import wait_for_reply
 def _make_blocking(start: StartMethod[Parameters, ResultType]) -> Callable[Parameters, ResultType]:
     def wait_for_result(*arguments: Any, **options: Any) -> ResultType:
         operation, decode = start(*arguments, **options)
-        return decode(wait_for_reply(operation))
+        try:
+            reply = wait_for_reply(operation)
+        except BaseException:  # Such as that of a signal handler.
+            operation.abandon()
+            raise
+        return decode(reply)
 
     return _base.describe_method(wait_for_result, start)
 

@@ -53,6 +53,16 @@ def _poll_notifier(
         notifier.take_tokens()
 
 
+class _ReplyFuture(asyncio.Future[None]):
+    """Abandons its operation within `Task.cancel`, before any later request of that caller."""
+
+    operation: Operation
+
+    def cancel(self, msg: Any = None) -> bool:
+        self.operation.abandon()
+        return super().cancel(msg)
+
+
 class LoopWaiter:
     """Wakes the tasks of the running event loop, with one eventfd for all of them."""
 
@@ -66,13 +76,14 @@ class LoopWaiter:
             raise RuntimeError("an AsyncClient must be used in the event loop that connected it")
         token = id(operation)
         while operation.subscribe(reply_index, self._notifier, token):
-            await self._wait_for_token(token)
+            await self._wait_for_token(operation, token)
         return operation.get_reply(reply_index)
 
-    async def _wait_for_token(self, token: int) -> None:
+    async def _wait_for_token(self, operation: Operation, token: int) -> None:
         if not self._futures:
             self._loop.add_reader(self._notifier, self._resolve_futures)
-        future = self._loop.create_future()
+        future = _ReplyFuture(loop=self._loop)
+        future.operation = operation
         futures = self._futures.setdefault(token, set())
         futures.add(future)
         try:

@@ -147,8 +147,9 @@ class Connection {
   [[nodiscard]] OperationRef Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
                                   bool allow_unknown_status, bool use_readers) const {
     return StartRequest([&](Client& client, const OperationRef& operation) {
-      client.ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation),
-                       {.allow_unknown_status = allow_unknown_status, .use_readers = use_readers});
+      operation->on_abandon = Client::Impl::Get(client).StartRead(
+          spec, std::move(flow_ids), MakeCallback<ReadResult>(operation),
+          {.allow_unknown_status = allow_unknown_status, .use_readers = use_readers});
     });
   }
 
@@ -329,6 +330,10 @@ void DefineOperations(py::module_& module) {
 
   py::class_<Operation, OperationRef>(module, "Operation")
       .def("subscribe", &Operation::Subscribe)
+      .def("abandon",
+           [](const Operation& operation) {
+             if (operation.on_abandon) RunWithoutGil(operation.on_abandon);
+           })
       .def("has_reply",
            [](Operation& operation, size_t index) { return operation.FindReply(index) != nullptr; })
       .def("get_replies",

@@ -57,6 +57,9 @@ class Operation {
   // Returns false if the reply has arrived; otherwise `notifier` gets `token` at the next reply.
   bool Subscribe(size_t reply_index, const std::shared_ptr<Notifier>& notifier, uint64_t token);
 
+  // If it is set, it tells the client that nothing waits for the reply any longer.
+  std::function<void()> on_abandon;
+
  private:
   struct Subscription {
     std::shared_ptr<Notifier> notifier;

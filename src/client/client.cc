@@ -250,12 +250,28 @@ Result<ReadResult> Client::Read(const CoflowSpec& spec, std::vector<FlowId> flow
 
 void Client::ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
                        Callback<ReadResult> on_read, const ReadOptions& options) {
+  const bool has_callback = on_read != nullptr;
+  const auto abandon_read =
+      impl_->StartRead(spec, std::move(flow_ids), std::move(on_read), options);
+  if (!has_callback) abandon_read();
+}
+
+std::function<void()> Client::Impl::StartRead(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                                              Callback<ReadResult> on_read,
+                                              const ReadOptions& options) const {
   if (options.use_readers && on_read) {
     on_read = [on_read = std::move(on_read)](Result<ReadResult> result) {
       on_read(ConvertToReaders(std::move(result)));
     };
   }
-  impl_->Submit(MakeReadRequest(spec, std::move(flow_ids), options), std::move(on_read));
+  // `on_read` may destroy the client before Submit returns.
+  const std::weak_ptr weak_connection = connection;
+  const uint64_t request_id =
+      connection->Submit(MakeReadRequest(spec, std::move(flow_ids), options),
+                         MakeHandler(SerializeCallback(std::move(on_read))));
+  return [weak_connection, request_id] {
+    if (const auto owner = weak_connection.lock()) owner->Continue(request_id, StopRequest{});
+  };
 }
 
 Result<> Client::Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {

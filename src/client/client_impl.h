@@ -42,6 +42,11 @@ struct Client::Impl {
                  HostId receiver, Callback<> on_result) const;
   [[nodiscard]] GatherHandle StartGather(const GatherOptions& options, ReplyCallback on_reply,
                                          Callback<GatherUpdate> on_update, bool needs_notice) const;
+  // As ReadAsync. The job calls the returned function if it no longer wants the result.
+  [[nodiscard]] std::function<void()> StartRead(const CoflowSpec& spec,
+                                                std::vector<FlowId> flow_ids,
+                                                Callback<ReadResult> on_read,
+                                                const ReadOptions& options) const;
   // For a language binding that runs a service's calls on its own threads.
   static Impl& Get(Client& client) { return *client.impl_; }
   std::shared_ptr<ServiceRunner> StartService(ServeRequest request, ServiceWorkers workers,

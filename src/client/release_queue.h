@@ -19,17 +19,27 @@ class ReleaseQueue {
   bool AddRead(const CoflowSpec& spec, uint64_t request_id) {
     const Entry read{GetIdentity(spec), request_id};
     reads_.insert(read);
+    awaited_reads_.insert(read);
     return HasEarlierEntry(deferred_, read) && deferred_.insert(read).second;
   }
   // Returns false if the Release need not wait.
   bool DeferRelease(const CoflowSpec& spec, uint64_t request_id) {
     const Entry release{GetIdentity(spec), request_id};
-    return HasEarlierEntry(reads_, release) && deferred_.insert(release).second;
+    return HasEarlierEntry(awaited_reads_, release) && deferred_.insert(release).second;
+  }
+  // The job no longer wants the result of this Read, so a later Release need not wait for it. One
+  // that is already deferred was issued in the expectation of that result, and goes on waiting.
+  void AbandonRead(const CoflowSpec& spec, uint64_t request_id) {
+    const Entry read{GetIdentity(spec), request_id};
+    awaited_reads_.erase(read);
+    const auto next = deferred_.lower_bound(read);
+    if (next == deferred_.end() || next->first != read.first) reads_.erase(read);
   }
   // Removes a Read or a Release, and returns the ids of the requests that no longer wait.
   std::vector<uint64_t> RemoveRequest(const CoflowSpec& spec, uint64_t request_id) {
     const Identity coflow = GetIdentity(spec);
     reads_.erase({coflow, request_id});
+    awaited_reads_.erase({coflow, request_id});
     deferred_.erase({coflow, request_id});
     std::vector<uint64_t> request_ids;
     auto next = deferred_.lower_bound({coflow, 0});
@@ -66,7 +76,8 @@ class ReleaseQueue {
   }
 
   absl::btree_set<Entry> reads_;
-  absl::btree_set<Entry> deferred_;  // Releases, and the Reads that follow them.
+  absl::btree_set<Entry> awaited_reads_;  // Those of `reads_` that are not abandoned.
+  absl::btree_set<Entry> deferred_;       // Releases, and the Reads that follow them.
 };
 
 }  // namespace coflow

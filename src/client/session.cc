@@ -130,6 +130,14 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   transport_.SendRequest(request_id, entry.request);
 }
 
+void ClientSession::Stop(Time now, uint64_t request_id) {
+  for (const uint64_t id : {request_id, request_id | kRepetitionFlag}) {
+    if (const auto* read = std::get_if<ReadRequest>(FindRequest(id)))
+      return release_queue_.AbandonRead(read->spec, request_id);
+  }
+  gathers_.Stop(now, request_id);
+}
+
 void ClientSession::HandleConnect(Time /*now*/) {
   if (is_connected_) return;
   is_connected_ = true;

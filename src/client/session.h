@@ -49,8 +49,9 @@ class ClientSession {
   // The same for a driver that chooses all ids itself. They must be nonzero and unique, except that
   // a RetireRequest has the id of its service.
   void Submit(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler);
-  // Cancels a gather or unregisters a service. Ignores any other `request_id`.
-  void Stop(Time now, uint64_t request_id) { gathers_.Stop(now, request_id); }
+  // Cancels a gather, unregisters a service, or abandons a Read; see ReleaseQueue::AbandonRead.
+  // Ignores any other `request_id`.
+  void Stop(Time now, uint64_t request_id);
 
   // Queues a call of `handler`, such as the failure of a request that was never submitted.
   void EnqueueDelivery(ReplyHandler handler, NodeReply reply) {

@@ -105,6 +105,28 @@ TEST_F(SessionTest, ReleaseFailsWithAnEarlierReadUnlessTheCoflowIsMissed) {
               ElementsAre(slow_read_id, first_release_id, refused_read_id, last_read_id));
 }
 
+TEST_F(SessionTest, ReleaseDoesNotDependOnAnAbandonedRead) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const uint64_t abandoned_id = Submit(ReadRequest{spec});
+  session_.Stop(kStart, abandoned_id);
+  const uint64_t read_id = Submit(ReadRequest{spec});
+  const uint64_t release_id = Submit(ReleaseRequest{spec});
+  EXPECT_THAT(transport_.sent_ids, ElementsAre(abandoned_id, read_id));
+  session_.HandleReply(kStart, read_id, FlowData{});
+  EXPECT_THAT(transport_.sent_ids, ElementsAre(abandoned_id, read_id, release_id));
+}
+
+TEST_F(SessionTest, ReleaseDependsOnAReadThatIsAbandonedLater) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const uint64_t read_id = Submit(ReadRequest{spec});
+  Submit(ReleaseRequest{spec});
+  session_.Stop(kStart, read_id);
+  const uint64_t later_release_id = Submit(ReleaseRequest{spec, {0}});
+  session_.HandleReply(kStart, read_id, Error{ErrorCode::kUnavailable, "not yet"});
+  EXPECT_THAT(TakeReplies(), ElementsAre("unavailable", "unavailable"));
+  EXPECT_THAT(transport_.sent_ids, ElementsAre(read_id, later_release_id));
+}
+
 TEST_F(SessionTest, DeferredReleaseThatHasFailedIsNeverSent) {
   const CoflowSpec spec = MakeSpec(kLocalHost, 60s);
   const uint64_t first_read_id = Submit(ReadRequest{spec});
