@@ -37,6 +37,27 @@ TEST_F(LostCommitTest, LostManifestIsNotReportedAsARelease) {
   EXPECT_EQ(GetReadError(coflow), ErrorCode::kNotFound);
 }
 
+TEST_F(LostCommitTest, LostSuccessIsNotReportedAsARelease) {
+  Coflow coflow = Create(0, {.timeout = 1s, .flows = {{0, 0, sender}, {1, 0, sender}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 1'000'000);
+  cluster->RunFor(300ms);
+  StoreCoflow();  // Syncs the first flow.
+  const Snapshots snapshots = TakeSnapshots({0, 1, 2, 3});
+  ASSERT_EQ(GetError(Send(coflow, coflow.flows[1], kFlowBytes)), std::nullopt);
+  RestoreTogether(snapshots);
+  cluster->RunFor(20s);
+  ASSERT_EQ(GetHost(0).GetMetrics().inbound_coflows, 1U);
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+  Restart(0);
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(
+      GetError(GetHost(0).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true})),
+      ErrorCode::kOutcomeUnknown);
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kNotFound);
+}
+
 TEST_F(LostCommitTest, UnfilledWitnessAndOneLostDiskDoNotEndARunningCoflow) {
   for (const bool is_lost_before_open : {true, false}) {
     SCOPED_TRACE(is_lost_before_open);

@@ -104,7 +104,7 @@ TEST_F(PromiseTest, OldDiskKeepsOnlyUnreleasedCoflows) {
   ASSERT_TRUE(GetHost(1).Start());
   ASSERT_EQ(GetHost(1).GetMetrics().inbound_coflows, 3U);
   cluster->RunFor(15s);
-  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{released.spec})), ErrorCode::kNotFound);
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{released.spec})), ErrorCode::kOutcomeUnknown);
   cluster->RunFor(3h);
   EXPECT_EQ(GetHost(1).GetMetrics().inbound_coflows, 2U);
   EXPECT_THAT(ReadVerified(unreleased, 1, 3000), ElementsAre(0, 1));

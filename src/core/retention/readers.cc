@@ -276,6 +276,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
         .value();
   }
   if (holding != nullptr && holding->state == HoldingState::kReleased) {
+    if (!has_record && !outcome.IsFailure(spec)) return MakeUnknownOutcomeError(spec);
     return MakeError(ErrorCode::kNotFound,
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
         .value();
