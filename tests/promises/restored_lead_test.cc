@@ -59,6 +59,33 @@ TEST_F(RestoredLeadTest, RestoredReceiversReportTheSuccessThatTheirWitnessesHave
   EXPECT_EQ(GetStatus(), Status::kComplete);
 }
 
+TEST_F(RestoredLeadTest, OldReceiverOfAMoveReportsTheSuccess) {
+  OpenAndBackUp();
+  ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5})), std::nullopt);
+  cluster->RunFor(3s);
+  for (auto& [host, backup] : backups) backup = GetHost(host).GetFileSystem().TakeSnapshot();
+  for (const FlowId flow_id : {0, 1}) Send(coflow, {flow_id, 5, 6}, kFlowBytes);
+  cluster->RunFor(40s);
+  ASSERT_EQ(GetStatus(), Status::kComplete);
+  GetHost(5).Kill();
+  RestoreBackups();
+  EXPECT_EQ(GetStatus(), Status::kComplete);
+}
+
+TEST_F(RestoredLeadTest, SenderOnTheLeadReportsTheSuccessOfAReceipt) {
+  OpenAndBackUp();
+  for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, kFlowBytes);
+  cluster->RunFor(3s);
+  ASSERT_EQ(GetStatus(), Status::kComplete);
+  DropFrames<WitnessPageFrame>(INT_MAX);
+  RestoreBackups();
+  ASSERT_EQ(GetError(Send(coflow, {0, 4, 0}, kFlowBytes)), std::nullopt);
+  for (const HostId host : {4, 5}) GetHost(host).Kill();
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(40s);
+  EXPECT_EQ(GetStatus(), Status::kComplete);
+}
+
 TEST_F(RestoredLeadTest, CancelledCoflowDoesNotResume) {
   OpenAndBackUp();
   Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));

@@ -87,8 +87,11 @@ bool CoflowView::QueryFlowCount() {
 void CoflowView::SendQuery() {
   last_query_time_ = std::max(follower_.services_.now, change_time_);
   first_query_time_ = std::min(first_query_time_, last_query_time_);
-  follower_.transmitter_.Post(
-      spec.lead, ReportFrame{key, host_state, {{spec, last_query_time_}}, outcome_.GetStatuses()});
+  follower_.transmitter_.Post(spec.lead,
+                              ReportFrame{key,
+                                          host_state,
+                                          {{spec, last_query_time_}},
+                                          relayed_success_.value_or(outcome_).GetStatuses()});
 }
 
 void CoflowView::ScheduleNextQuery() {
@@ -139,6 +142,12 @@ void CoflowView::MergeRelayedOutcome(const Outcome& outcome) {
   MergeOutcome(
       needs_lead ? Outcome{.decision = outcome.decision, .moved_receivers = outcome.moved_receivers}
                  : outcome.GetStatuses());
+  if (!outcome.IsSuccess() || !CanResume(spec) || relayed_success_) return;
+  relayed_success_ = outcome;
+  const bool has_lead_restarted = spec.lead == follower_.services_.options.host
+                                      ? !IsCurrentLead(follower_.services_, spec)
+                                      : follower_.peers_.IsReplaced(spec.lead, spec.lead_boot_id);
+  if (has_lead_restarted) QueryLead();
 }
 
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {

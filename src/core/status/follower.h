@@ -83,6 +83,8 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   Follower& follower_;
   ViewState state_ = ViewState::kIdle;
   Outcome outcome_;
+  // Not yet confirmed by the lead, which can have lost it together with its witnesses.
+  std::optional<Outcome> relayed_success_;
   Time deadline_;
   std::optional<Time> safe_deadline_;
   std::optional<uint32_t> flow_count_;

@@ -15,10 +15,12 @@ void LedCoflow::PollReceivers() {
   if (deadline_ > services.now) span = std::min(span, deadline_ - services.now);
   const Time expiry = services.now + span / kTimeoutDivisor;
   timer_.Set(expiry);
-  for (const auto& [receiver, flows] : list_.receivers) {
-    polled_receivers_.insert(receiver);
-    lead_.announcer_.AnnounceStatus(receiver, MakeStatusFrame(receiver), {.expiry = expiry});
+  for (const auto& [receiver, flows] : list_.receivers) polled_receivers_.insert(receiver);
+  for (const ReceiverMove move : moves_) {
+    if (services.options.membership->Contains(move.from)) polled_receivers_.insert(move.from);
   }
+  for (const HostId receiver : polled_receivers_)
+    lead_.announcer_.AnnounceStatus(receiver, MakeStatusFrame(receiver), {.expiry = expiry});
   if (polled_receivers_.empty()) CommitResumption();
 }
 
