@@ -1,11 +1,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "cli/connection.h"
 #include "cli/file_io.h"
+#include "cli/process_tree.h"
 #include "cli/quantity.h"
 #include "ipc/descriptor.h"
 
@@ -23,26 +24,6 @@ namespace {
 
 constexpr Duration kSignalPollInterval = std::chrono::milliseconds(20);
 
-// Kills every process of a session. A program such as timeout(1) starts a process group of its own,
-// and no system call signals a whole session.
-void KillSession(pid_t session_id) {
-  kill(-session_id, SIGKILL);
-  absl::flat_hash_set<pid_t> killed_ids;
-  // A process can fork during a scan.
-  for (bool has_new_process = true; std::exchange(has_new_process, false);) {
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
-         entry.increment(error)) {
-      pid_t id = 0;
-      if (absl::SimpleAtoi(entry->path().filename().native(), &id) && getsid(id) == session_id &&
-          killed_ids.insert(id).second) {
-        kill(id, SIGKILL);
-        has_new_process = true;
-      }
-    }
-  }
-}
-
 // One run of the service's program, in a session of its own. Kill is thread-safe.
 class HandlerProcess {
  public:
@@ -50,6 +31,8 @@ class HandlerProcess {
                  int output) {
     kill_event_ = ipc::Descriptor(eventfd(0, EFD_CLOEXEC));
     if (!kill_event_.IsOpen()) return ipc::MakeSystemError(errno, "cannot create an eventfd");
+    struct stat output_status {};
+    if (fstat(output, &output_status) == 0) output_inode_ = output_status.st_ino;
     const auto list_pointers = [](std::vector<std::string>& strings) {
       std::vector<char*> pointers(strings.size() + 1);
       std::ranges::transform(strings, pointers.begin(),
@@ -79,11 +62,11 @@ class HandlerProcess {
 
   void Kill() {
     const std::lock_guard lock(mutex_);
-    if (!is_reaped_) KillSession(process_id_);
+    if (!is_reaped_) KillProcessTree(process_id_, output_inode_);
     ipc::SignalEvent(kill_event_.Get());
   }
 
-  // Readable after Kill. A descendant in another session can still hold the program's stdout then.
+  // Readable after Kill. A descendant of another user can still hold the program's stdout then.
   [[nodiscard]] int GetKillEvent() const { return kill_event_.Get(); }
 
   Result<> WaitForExit() {
@@ -100,6 +83,7 @@ class HandlerProcess {
 
  private:
   pid_t process_id_ = 0;
+  ino_t output_inode_ = 0;
   ipc::Descriptor kill_event_;
   std::mutex mutex_;
   bool is_reaped_ = false;

@@ -269,9 +269,17 @@ def test_serve_with_ignored_sigchld(lead, start_serve):
     assert reply.error is None and reply.payload == b"reply\n"
 
 
-def test_serve_kills_a_child_in_another_process_group(lead, start_serve, cluster_directory):
+@pytest.mark.parametrize(
+    "template",
+    ["timeout 200 {};", "setsid --wait timeout 200 {} > /dev/null;", "setsid {} &"],
+    ids=["same_session", "new_session", "orphan_in_new_session"],
+)
+def test_serve_kills_a_child_in_another_process_group(
+    lead, start_serve, cluster_directory, template
+):
     id_path = cluster_directory / "child_id"
-    start_serve(f"read n; timeout 200 sh -c 'echo $$ > {id_path}; exec sleep $0' $n; echo done")
+    command = template.format(f"sh -c 'echo $$ > {id_path}; exec sleep $0' $n")
+    start_serve(f"read n; {command} echo done")
 
     def has_child_ended():
         try:

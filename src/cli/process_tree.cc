@@ -1,0 +1,62 @@
+#include "cli/process_tree.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+namespace coflow {
+namespace {
+
+// Returns -1 if the process has exited, or its parent is outside this pid namespace.
+pid_t ReadParentSessionId(const std::filesystem::path& process_directory) {
+  constexpr std::string_view kPrefix = "PPid:";
+  std::ifstream status(process_directory / "status");
+  for (std::string line; std::getline(status, line);) {
+    pid_t id = 0;
+    if (line.starts_with(kPrefix) && absl::SimpleAtoi(line.substr(kPrefix.size()), &id))
+      return id > 0 ? getsid(id) : -1;
+  }
+  return -1;
+}
+
+bool WritesToPipe(const std::filesystem::path& process_directory, ino_t inode) {
+  std::error_code error;
+  return std::filesystem::read_symlink(process_directory / "fd/1", error) ==
+         fmt::format("pipe:[{}]", inode);
+}
+
+}  // namespace
+
+// No system call signals a whole session. The processes are stopped first, because one can fork
+// during a scan, and the children of a killed one have another parent.
+void KillProcessTree(pid_t leader_id, ino_t output_inode) {
+  kill(-leader_id, SIGSTOP);
+  absl::flat_hash_set<pid_t> session_ids{leader_id};
+  absl::flat_hash_set<pid_t> stopped_ids;
+  for (bool has_new_process = true; std::exchange(has_new_process, false);) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+         entry.increment(error)) {
+      pid_t id = 0;
+      if (!absl::SimpleAtoi(entry->path().filename().native(), &id)) continue;
+      const pid_t session_id = getsid(id);
+      if (session_id == id && !session_ids.contains(id) &&
+          (session_ids.contains(ReadParentSessionId(*entry)) ||
+           WritesToPipe(*entry, output_inode))) {
+        session_ids.insert(id);
+        has_new_process = true;
+      }
+      if (session_ids.contains(session_id) && stopped_ids.insert(id).second)
+        has_new_process |= kill(id, SIGSTOP) == 0;
+    }
+  }
+  kill(-leader_id, SIGKILL);
+  for (const pid_t id : stopped_ids) kill(id, SIGKILL);
+}
+
+}  // namespace coflow
