@@ -140,14 +140,22 @@ Result<> FlowAssembler::HandleFrame(Frame& frame) {
 }
 
 // The total size is unknown until the last frame, so the margin covers the next interval, and the
-// frames that are still to be received and dropped.
+// frames that are still to be received and dropped. Small Reads are checked together.
 void FlowAssembler::ChargeChunkBytes(uint64_t size) {
+  static std::atomic<uint64_t> small_read_bytes = 0;  // Since the last check.
   chunk_bytes_ += size;
-  if (error_ || chunk_bytes_ < kMinCheckedChunkBytes) return;
+  if (error_) return;
+  if (chunk_bytes_ < kMinCheckedChunkBytes) {
+    if ((small_read_bytes += size) < kMinCheckedChunkBytes) return;
+    size = small_read_bytes.exchange(0);
+  }
   const std::optional<uint64_t> available_size = EstimateMemoryIfDue(size);
   if (!available_size) return;
   memory_limit_ = std::min(memory_limit_, chunk_bytes_ + std::min(*available_size, UINT64_MAX / 2));
-  if (chunk_bytes_ + 2 * std::min(chunk_bytes_, kMemoryCheckIntervalBytes) <= memory_limit_) return;
+  const uint64_t margin =
+      2 * std::clamp(chunk_bytes_, kMinCheckedChunkBytes, kMemoryCheckIntervalBytes);
+  if (chunk_bytes_ + margin <= memory_limit_) return;
+  small_read_bytes = kMinCheckedChunkBytes;  // So that repetitions do not use up the margin.
   Fail(MakeError(ErrorCode::kResourceExhausted,
                  "the flows of up to 1 MiB have at least {} bytes, and the job has {} bytes of "
                  "memory available; pass flow_ids (--only) to read fewer",

@@ -50,3 +50,27 @@ def test_read_near_the_limit(cluster, lead, senders, flow_sizes, job_arguments, 
     arguments = map(str, (cluster.get_socket_path(0), spec, *job_arguments))
     output = subprocess.check_output([sys.executable, "-c", JOB_SOURCE, *arguments], timeout=300)
     assert output.decode().strip() == str(expected_results)
+
+
+SMALL_READS_SOURCE = r"""
+import re, resource, sys
+import coflow
+
+client, spec = coflow.Client(sys.argv[1]), coflow.Spec(sys.argv[2])
+used_size = int(re.search(r"VmData:\s*(\d+)", open("/proc/self/status").read())[1]) << 10
+resource.setrlimit(resource.RLIMIT_DATA, (used_size + (20 << 20), resource.RLIM_INFINITY))
+results = []
+try:
+    while True:
+        results.append(client.read(spec))
+except coflow.ResourceExhaustedError:
+    resource.setrlimit(resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+print(len(results) > 100, len(client.read(spec).flows[0]))
+"""
+
+
+def test_retained_results_of_small_reads_reach_the_limit(cluster, lead, senders):
+    spec = open_coflow(lead, 1, timeout=300)
+    senders[0].send(spec, 0, bytes(100_000)).wait(300)
+    command = [sys.executable, "-c", SMALL_READS_SOURCE, cluster.get_socket_path(0), str(spec)]
+    assert subprocess.check_output(command, timeout=300) == b"True 100000\n"
