@@ -195,8 +195,10 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   const bool is_full = buffers.is_paused ||
                        !(buffers.is_reserved_by_owner || GetServices().memory.HasUnreservedRoom());
   if (is_full && !reassembly_.HasBuffers() && !has_had_turn_) {
-    // The bytes are granted in their turn; the response to a probe would be dropped again.
-    if (!resend_range_) Start(sender_, 0);
+    // The bytes are granted in their turn. If they stayed outstanding, the flow would stall, and
+    // the response to each probe would be dropped again.
+    Reset(reassembly_.GetTakenSize());
+    Start(sender_, 0);
     return 0;
   }
   const bool has_advanced = offset <= reassembly_.GetRanges().GetPrefixLength();
