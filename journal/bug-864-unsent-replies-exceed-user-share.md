@@ -1,9 +1,7 @@
 # K864: One user's unsent replies take 97% of a shard's quota
 
-Status: partly fixed
+Status: fixed
 Severity: other
-
-Remaining: One user's unsent replies can still take 94% of a shard's `memory_quota_bytes`, although `user_quota_share` is 0.75
 
 **Found by** the independent, model-run test of the core.
 
@@ -12,12 +10,14 @@ Remaining: One user's unsent replies can still take 94% of a shard's `memory_quo
 **Cause.** The fix of K581 lets the replies of accepted calls exceed the user's share by three quarters of the rest, and compared
 the user's bytes without the new reply.
 
-**Fix.** That limit includes the new reply, so other users keep a sixteenth of the quota by default, which holds the largest
-reply. A margin of only a quarter of the rest refused the replies of `gather/unreachable_senders_starve_live_shards`, whose only
+**Fix.** What a user holds above its share is only borrowed. If a user below its share finds no room, the shard evicts such replies, sent or not, and an unsent
+one fails with `resource_exhausted`. Unanswered calls cannot be evicted, so they stay within the share. That now also holds for a share below 0.75, which applied to them only
+once three quarters of the quota were in use.
+
+**What failed.** A fixed margin either left other users a sixteenth of the quota, or refused the replies of `gather/unreachable_senders_starve_live_shards`, whose only
 user needs 90%.
 
-**Cost.** A reply that would cross the limit is refused.
+**Cost.** A reply above the share can fail after it was announced. Its gather then fails over or misses.
 
-**Tests.** `GatherIsolationTest.UnsentRepliesLeaveRoomForAnotherUser`. Script: `gather/unsent_replies_exceed_user_share`.
-The test asks for one reply, and fails without the fix. Its first version asked for four, which only the narrower margin allows;
-`gather/unsent_replies_leave_little_room` keeps that case, and is expected to fail.
+**Tests.** `GatherIsolationTest.UnsentRepliesLeaveRoomForAnotherUser` and `.DiscardedReplyFailsOver` fail without the fix. Scripts:
+`gather/unsent_replies_exceed_user_share` and `gather/unsent_replies_leave_little_room`.

@@ -36,8 +36,6 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
-- With `memory_quota_bytes` of 6 MiB, 5% loss and 12 concurrent gathers of up to 12 MB, a gather in which one shard was refused can wait until its deadline
-  for another, partly received reply. This was seen only since the fix of K18, and is undiagnosed.
 - A receiver that has released its `finish_late` flows while the lead is down can drain. After its removal, the returning lead still waits for it.
 - A coflow that completes on both sides of a rollback to 0.3.0, and whose tombstone then expires there, may be delivered again.
 - A local flow that is damaged before its first copy may stall its coflow.

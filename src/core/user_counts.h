@@ -33,6 +33,7 @@ class UserCounts {
     const auto found = counts_.find(uid);
     return found == counts_.end() ? 0 : found->second;
   }
+  [[nodiscard]] const absl::flat_hash_map<uint32_t, uint64_t>& GetCounts() const { return counts_; }
   [[nodiscard]] uint64_t GetTotal() const { return total_; }
 
   // Fails if `uid` already has its share of `limit`.

@@ -39,5 +39,23 @@ TEST_F(DeadHostTest, UnreachableSendersReserveNoMemory) {
   EXPECT_EQ(Finish(seen).updates.back().miss_reason, MissReason::kEnoughReplies);
 }
 
+// An urgent gather keeps the port busy, so the late bytes arrive before the retry has its turn.
+TEST_F(DeadHostTest, AsksAgainAfterLateBytesHaveCancelledARetry) {
+  Start({.host_count = 11, .fabric = {.link_mbps = 100}});
+  reply_size = 500'000;
+  Observation& seen = Launch({.timeout = 5s, .shards = {{10}}});
+  cluster->RunFor(10ms);
+  SimulatedHost& sender = cluster->GetHost(10);
+  sender.Pause();
+  Launch({.timeout = 900ms, .shards = MakeShards(9)});
+  cluster->RunFor(80ms);
+  sender.Resume();
+  cluster->RunFor(50ms);
+  sender.Kill();
+  ASSERT_TRUE(sender.Start());
+  Serve(10);
+  ExpectComplete(seen);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -60,9 +60,44 @@ TEST_F(GatherIsolationTest, UnsentRepliesLeaveRoomForAnotherUser) {
   cluster->GetHost(0).Kill();
   cluster->RunFor(2s);
   cluster->GetHost(2).SetUid(kOtherUid);
-  GatherRequest request{.timeout = 2s, .shards = {{1}}};
+  GatherRequest request{.timeout = 2s, .shards = std::vector<ReplicaList>(6, {1})};
   request.service_owner_uid = kSimulatedUid;
   ExpectComplete(Launch(request, 2));
+  // The first user keeps its share.
+  request.shards.resize(12, {1});
+  EXPECT_EQ(Finish(Launch(request, 2)).updates.back().miss_reason, MissReason::kShardFailed);
+}
+
+TEST_F(GatherIsolationTest, DiscardedReplyFailsOver) {
+  StartPublicService(
+      {.host_count = 4, .fabric = {.link_mbps = 100}, .node = {.memory_quota_bytes = 8 << 20}});
+  reply_size = 260'000;
+  handler = [this](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 100ms}; };
+  std::vector<Observation*> gathers(24);
+  cluster->GetHost(3).SetDraining(true);
+  for (Observation*& seen : gathers) seen = &Launch({.timeout = 5s, .shards = {{1, 3}}});
+  cluster->RunUntil([&] { return calls.size() == gathers.size(); });
+  cluster->GetHost(3).SetDraining(false);
+  cluster->GetHost(0).Pause();
+  cluster->RunFor(200ms);
+  cluster->GetHost(2).SetUid(kOtherUid);
+  GatherRequest request{.timeout = 2s, .shards = std::vector<ReplicaList>(4, {1})};
+  request.service_owner_uid = kSimulatedUid;
+  ExpectComplete(Launch(request, 2));
+  EXPECT_GT(cluster->GetHost(1).GetMetrics().call_errors_sent, 0);
+  cluster->GetHost(0).Resume();
+  for (Observation* seen : gathers) ExpectComplete(*seen);
+}
+
+TEST_F(GatherIsolationTest, UnsentReplyAboveTheShareGetsNoSmallCallRefused) {
+  handler = [this](HostId, const ServiceCall& call) {
+    return Answer{call.caller_host == 0 ? MakeTestPayload(0, 2'700'000) : MakeReply(call)};
+  };
+  Start({.host_count = 3, .fabric = {.link_mbps = 20}, .node = {.memory_quota_bytes = 4 << 20}});
+  Observation& large = Launch({.timeout = 5s, .shards = {{1}}});
+  cluster->RunFor(100ms);
+  ExpectComplete(Launch({.timeout = 500ms, .shards = {{1}}}, 2));
+  EXPECT_EQ(Finish(large).updates.back().status, Status::kComplete);
 }
 
 // Hosts 1 and 2 are aggregators, which answer when their nested gathers end.

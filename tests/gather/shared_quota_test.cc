@@ -159,6 +159,29 @@ TEST_F(SharedQuotaTest, SentRepliesDoNotLimitReassembly) {
   EXPECT_LE(peak_size + GetLeadMetrics().cached_reply_bytes, kQuotaBytes * 3 / 4);
 }
 
+// Together, the replies of each host are twice its quota.
+TEST_F(SharedQuotaTest, LeadHoldsRequestsWhileRepliesWaitForMemory) {
+  reply_size = 250'000;
+  GatherRequest request{.timeout = 10s};
+  for (int index = 0; index < 4 * 64; ++index)
+    request.shards.push_back({static_cast<HostId>(1 + index % 4)});
+  // With calls in its own quota, the lead receives too few replies at once to keep its port busy.
+  FillWithCalls(5);
+  cluster->GetFabric().SetFilter(
+      [count = 0](const SimulatedDatagram&) mutable { return ++count % 100 != 0; });
+  ExpectComplete(Launch(request));
+}
+
+TEST_F(SharedQuotaTest, DroppedFirstBytesAreGrantedAgain) {
+  reply_size = 6'000'000;
+  Launch({.timeout = 10s, .shards = {{kShardCount}}});
+  cluster->RunFor(40ms);
+  cluster->GetHost(kShardCount).Kill();
+  cluster->RunFor(200ms);
+  reply_size = 100'000;
+  ExpectComplete(Launch({.timeout = 300ms, .shards = MakeShards(kShardCount - 1)}));
+}
+
 TEST_F(SharedQuotaTest, RelayedRequestDoesNotDisplaceItsOwnCall) {
   Start({.host_count = 13, .fabric = {.link_mbps = 1000}, .node = {.memory_quota_bytes = 2 << 20}});
   for (int count = 0; count < 5; ++count) {

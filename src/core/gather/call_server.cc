@@ -228,6 +228,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   calls_by_deadline_.emplace(deadline, key);
   unanswered_calls_.emplace(deadline, call.call_id);
   if (!payload) payload = MemoryPayload::Copy(body.payload);
+  unanswered_bytes_.Add(call.spec.owner_uid, kCallOverheadBytes);
   SetPayload(call, payload);
   call.service->queue.AddReplyDelay(body.reply_delay_us * 1us);
   call.service->queue.Insert(call);
@@ -317,17 +318,21 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
            memory.call_bytes + new_bytes <= kMinRetainedQuotaShare * memory.quota_bytes;
   };
   const uint64_t max_skipped_count = kMinSkippedCallCount + size / kBytesPerSkippedCall;
-  const auto is_within_share = [&](uint64_t call_bytes) {
-    const uint64_t user_bytes = call_bytes + router_.GetDownloadBytes(uid);
-    // The calls that were accepted up to the user's share need some room for their replies.
-    const double reply_share = (3 + options.user_quota_share) / 4;
-    return user_bytes < options.user_quota_share * memory.quota_bytes ||
-           (call_count == 0 && user_bytes + new_bytes <= reply_share * memory.quota_bytes);
-  };
+  const uint64_t share_bytes = GetUserLimit(options, memory.quota_bytes);
+  // Only replies may exceed the share, because those can be evicted for another user.
+  if (call_count > 0 &&
+      unanswered_bytes_.GetCount(uid) + router_.GetDownloadBytes(uid) >= share_bytes) {
+    return false;
+  }
   for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count)) {
-      if (!is_within_share(memory_bytes_.GetCount(uid))) return false;
-      if (new_bytes > 0) router_.EvictRelayedPayloads(new_bytes);
+      if (new_bytes == 0) return fits();
+      const bool is_within_share = GetUserBytes(uid) < share_bytes;
+      // Reassembly evicts no unsent reply, so it keeps a quarter of the rest.
+      const uint64_t max_user_bytes = memory.quota_bytes - (memory.quota_bytes - share_bytes) / 4;
+      if (!is_within_share && GetUserBytes(uid) + new_bytes > max_user_bytes) return false;
+      router_.EvictRelayedPayloads(new_bytes);
+      if (is_within_share) EvictExcessReplies(new_bytes);
       return fits();
     }
     Call& call = *finished_calls_.front();
@@ -339,7 +344,34 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
       EraseCall(call);
     }
   }
-  return is_within_share(0);
+  return true;
+}
+
+void CallServer::EvictExcessReplies(uint64_t size) {
+  const uint64_t share_bytes = GetUserLimit(services_.options, services_.memory.quota_bytes);
+  const auto has_excess = [&](uint32_t uid) {
+    return GetUserBytes(uid) > share_bytes &&
+           memory_bytes_.GetCount(uid) > unanswered_bytes_.GetCount(uid);
+  };
+  while (!services_.memory.HasRoom(size) &&
+         std::ranges::any_of(memory_bytes_.GetCounts(),
+                             [&](const auto& entry) { return has_excess(entry.first); })) {
+    Call& call = *finished_calls_.front();
+    if (!has_excess(call.spec.owner_uid)) {
+      finished_calls_.splice(finished_calls_.end(), finished_calls_, finished_calls_.begin());
+      continue;
+    }
+    if (IsUnfinished(call)) {
+      const std::string message = fmt::format(
+          "host {} evicted the reply for another user, because the calls of uid {} exceed "
+          "user_quota_share {} of memory_quota_bytes {}",
+          services_.options.host, call.spec.owner_uid, services_.options.user_quota_share,
+          services_.memory.quota_bytes);
+      SendError(call.spec.lead, call.key, ErrorCode::kResourceExhausted, AsBytes(message));
+    }
+    ++services_.metrics.calls_evicted;
+    EraseCall(call);
+  }
 }
 
 Result<> CallServer::MakeRoomForCall(uint32_t uid, uint64_t request_size) {
@@ -350,11 +382,12 @@ Result<> CallServer::MakeRoomForCall(uint32_t uid, uint64_t request_size) {
                    "user_quota_share is {}",
                    services_.options.host, calls_.size(), cached_bytes_,
                    services_.memory.GetUsedBytes(), services_.memory.quota_bytes, uid,
-                   memory_bytes_.GetCount(uid) + router_.GetDownloadBytes(uid),
-                   services_.options.user_quota_share);
+                   GetUserBytes(uid), services_.options.user_quota_share);
 }
 
 void CallServer::FinishCall(Call& call, CallState state) {
+  unanswered_bytes_.Remove(call.spec.owner_uid,
+                           kCallOverheadBytes + EstimateMemoryBytes(call.payload));
   SetState(call.state, state);
   call.service = nullptr;
   unanswered_counts_.Remove(call.spec.owner_uid);
@@ -391,6 +424,10 @@ void CallServer::SetPayload(Call& call, PayloadRef payload) {
   if (call.payload) cached_bytes_ -= call.payload->GetSize();
   memory_bytes_.Add(call.spec.owner_uid, EstimateMemoryBytes(payload));
   memory_bytes_.Remove(call.spec.owner_uid, EstimateMemoryBytes(call.payload));
+  if (call.IsUnanswered()) {
+    unanswered_bytes_.Add(call.spec.owner_uid, EstimateMemoryBytes(payload));
+    unanswered_bytes_.Remove(call.spec.owner_uid, EstimateMemoryBytes(call.payload));
+  }
   services_.memory.call_bytes = memory_bytes_.GetTotal();
   call.payload = std::move(payload);
   if (call.payload) cached_bytes_ += call.payload->GetSize();

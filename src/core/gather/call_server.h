@@ -65,6 +65,12 @@ class CallServer {
   // and `size` more bytes. Returns false if it cannot, or if the rest is for other users than
   // `uid`.
   bool EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size);
+  // Frees replies, sent or not, of the users above their share, until `size` more bytes fit.
+  void EvictExcessReplies(uint64_t size);
+  // The memory of the calls and the arriving requests of `uid`.
+  [[nodiscard]] uint64_t GetUserBytes(uint32_t uid) const {
+    return memory_bytes_.GetCount(uid) + router_.GetDownloadBytes(uid);
+  }
   Result<> MakeRoomForCall(uint32_t uid, uint64_t request_size);
   // Applies what a frame says about the gather to a call that exists.
   void UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason);
@@ -98,6 +104,7 @@ class CallServer {
   uint64_t cached_bytes_ = 0;
   UserCounts unanswered_counts_{"unanswered calls"};
   UserCounts memory_bytes_{"bytes of calls"};
+  UserCounts unanswered_bytes_{"bytes of unanswered calls"};  // A part of `memory_bytes_`.
   bool is_draining_ = false;
   Timer expiry_timer_;
 };

@@ -95,7 +95,10 @@ bool Gather::HasSilentSenders() const {
 }
 
 bool Gather::CanGrantUnannounced(ServiceClass /*service_class*/) const {
-  return phase_ == Phase::kRunning && scheduler_.GetNextGrantTime() <= services_.now;
+  if (phase_ != Phase::kRunning || scheduler_.GetNextGrantTime() > services_.now) return false;
+  // The replies to further requests would only wait in the memory of their senders.
+  return table_.GetCount(ShardState::kRetrying) > 0 || table_.GetCount(ShardState::kHeld) == 0 ||
+         !IsWaitingForMemory();
 }
 
 bool Gather::GrantUnannounced(ServiceClass service_class) {
@@ -257,6 +260,8 @@ void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
     if (!reply) return DiscardCorruptReply(shard);
     AddResult(shard, shard.host, shard.receiver->GetChecksum(), std::move(reply));
   } else if (shard.state != ShardState::kReceiving) {
+    // The monitor has no check scheduled for a shard whose retry is queued.
+    if (shard.state == ShardState::kRetrying) monitor_.RecordRequests();
     table_.SetState(shard, ShardState::kReceiving);
     UpdateDemand();
     RequestPoll();

@@ -89,6 +89,11 @@ bool InboundGroup::CanExceedQuota() const {
          std::ranges::none_of(buffers_.over_quota_transfers, precedes_this_group);
 }
 
+bool InboundGroup::IsWaitingForMemory() const {
+  return !unstarted_queue_.empty() && !HasMemoryFor(*unstarted_queue_.begin()->second) &&
+         !CanExceedQuota();
+}
+
 void InboundGroup::AddReservation(InboundTransfer& transfer) {
   transfer.is_over_quota_ = !HasMemoryFor(transfer);
   if (transfer.is_over_quota_) buffers_.over_quota_transfers.push_back(&transfer);
@@ -181,10 +186,7 @@ size_t InboundGroup::GetBulkWorkingSetSize() const {
 // Flows advance together, so that the port never depends on a few senders. Bulk flows do so in
 // sets, which bounds the buffers and what a restart loses.
 const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
-  if (unstarted_queue_.empty() ||
-      !(HasMemoryFor(*unstarted_queue_.begin()->second) || CanExceedQuota())) {
-    return started_queue_;
-  }
+  if (unstarted_queue_.empty() || IsWaitingForMemory()) return started_queue_;
   const bool starts_flow =
       started_queue_.empty() ||
       (IsBulk(GetSpec()) ? started_queue_.size() <= GetBulkWorkingSetSize()

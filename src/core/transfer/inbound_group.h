@@ -59,6 +59,8 @@ class InboundGroup : public IngressDemand {
     return announced_count_ > 0 && !IsBulk(GetSpec());
   }
   void UpdateHasWork();
+  // Whether the next announced flow lacks room in the MemoryBudget.
+  [[nodiscard]] bool IsWaitingForMemory() const;
   // While this is true, the port grants nothing to the demand.
   [[nodiscard]] virtual bool IsPaused() const { return false; }
   // An owner that grants unannounced flows with frames of its own overrides these two. While the
