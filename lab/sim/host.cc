@@ -185,6 +185,7 @@ Result<> SimulatedHost::Start() {
   node_options.is_rollback_confirmed = is_rollback_confirmed_;
   node_options.is_unreleased_confirmed = is_unreleased_confirmed_;
   node_options.clock_id = clock_id_;
+  node_options.start_unix_seconds = queue_.GetTime().time_since_epoch() / std::chrono::seconds(1);
   if (boot_id_ == 0) {
     node_options.get_verified_boot_id = [seed = options_.seed,
                                          stream = options_.random_stream](HostId host) {

@@ -89,6 +89,8 @@ struct NodeOptions {
   BootId boot_id = 1;
   // Equal between incarnations exactly if the monotonic clock is: a hash of the kernel's boot id.
   uint64_t clock_id = 1;
+  // The wall clock at the start. Only a lower bound for epochs, so any value is safe.
+  int64_t start_unix_seconds = 0;
   std::shared_ptr<const Membership> membership;
   // If set, this node has already completed a handshake with that incarnation of each peer. It
   // lets a simulation of thousands of hosts begin in the steady state.

@@ -58,6 +58,68 @@ TEST_F(LostCommitTest, LostSuccessIsNotReportedAsARelease) {
   EXPECT_EQ(GetReadError(coflow), ErrorCode::kNotFound);
 }
 
+TEST_F(LostCommitTest, WitnessThatMissedARestoreErasesNoLaterCoflow) {
+  for (const bool is_owner_running : {true, false}) {
+    SCOPED_TRACE(is_owner_running);
+    StartCluster(4);
+    sender = 1;
+    StoreCoflow();
+    cluster->RunFor(3s);
+    const Snapshots snapshots = TakeSnapshots({0, 1, 2});
+    for (int restart_count = 0; restart_count < 4; ++restart_count) {
+      Restart(0);
+      cluster->RunFor(3s);
+    }
+    GetHost(3).Kill();
+    RestoreTogether(snapshots);
+    cluster->RunFor(3s);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(3s);
+    if (!is_owner_running) GetHost(0).Kill();
+    StartHosts({3});
+    cluster->RunFor(20s);
+    if (is_owner_running) {
+      EXPECT_TRUE(IsReadable(coflow));
+    }
+    Restart(0);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
+// Host 0 starts a history while host 2 is down, and host 2 loses its disk during the merge.
+TEST_F(LostCommitTest, MergeOfHistoriesUsesAnEpochAboveAllThatTheOwnerHasSeen) {
+  StartCluster(3);
+  sender = 1;
+  StoreCoflow();
+  for (int restart_count = 0; restart_count < 40; ++restart_count) {
+    Restart(0);
+    cluster->RunFor(50ms);
+  }
+  const Snapshots snapshots = TakeSnapshots({2});
+  GetHost(2).Kill();
+  cluster->SetMembers({2}, false);
+  for (const HostId host : {0, 1}) LoseHost(host);
+  StartHosts({0, 1});
+  cluster->RunFor(1s);
+  bool has_responded = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    const bool is_response =
+        datagram.source == 2 &&
+        HasFrame<WitnessStateFrame>(datagram, [](const auto& frame) { return frame.owner == 0; });
+    return !is_response || !std::exchange(has_responded, true);
+  });
+  AddHosts({2});
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_responded; }, 5s));
+  cluster->RunFor(10ms);
+  Restart(2, /*wipe_disk=*/true);
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(3s);
+  const Coflow coflow = StoreCoflow();
+  RestoreSnapshots(snapshots);
+  cluster->RunFor(3s);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
 TEST_F(LostCommitTest, UnfilledWitnessAndOneLostDiskDoNotEndARunningCoflow) {
   for (const bool is_lost_before_open : {true, false}) {
     SCOPED_TRACE(is_lost_before_open);

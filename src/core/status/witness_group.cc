@@ -297,7 +297,10 @@ void WitnessGroup::Update() {
   using enum CoordinatorState;
   // No voter may hear of a merge that a power loss can undo.
   if (coordination_.log.GetStore().GetDurableSequence() < switch_sequence_) return;
-  if (state_ == kSearching && FinishSearch()) StartElection();
+  if (state_ == kSearching && FinishSearch()) {
+    RaiseEpoch();
+    StartElection();
+  }
   if (state_ == kSearching || state_ == kResigned) return;
   UpdateLinks();
   if (state_ == kElecting && IsElected()) {

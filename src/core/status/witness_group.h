@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include <list>
+#include <map>
 
 #include "core/status/witness_link.h"
 #include "core/status/witness_search.h"
@@ -177,6 +178,8 @@ class WitnessGroup {
   // Whether a link to a host that is no voter could make it discard the only replicas of a history.
   [[nodiscard]] bool IsMergingHistories() const;
   void AdvanceLineage();
+  // Skips the epochs that earlier incarnations can have used although no voter stores them.
+  void RaiseEpoch();
 
   WitnessLink& AddLink(HostId host);
   void UpdateLinks();
@@ -201,6 +204,8 @@ class WitnessGroup {
   // That had drained when they left the cluster file, since the last election.
   absl::btree_set<HostId> drained_hosts_;
   absl::btree_set<uint64_t> own_epochs_;  // Since StartFencing.
+  std::map<HistoryId, uint64_t>
+      foreign_epochs_;  // The highest in a response of each other history.
   std::list<WitnessLink> links_;
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.

@@ -7,6 +7,8 @@ namespace {
 
 // With ids of 24 bits, an epoch takes 8 bytes.
 constexpr HistoryId kMaxHistoryId = (1 << 24) - 1;
+// Leaves room for 2^28 further elections in the history.
+constexpr int64_t kMaxClockEpoch = (int64_t{1} << kHistoryIdShift) - (1 << 28);
 
 }  // namespace
 
@@ -38,6 +40,10 @@ bool WitnessGroup::HandleOtherHistory(HostId peer, const WitnessStateFrame& fram
     return false;
   }
   if (!IsOwner() || HasMergedOrIsMerging(set, other.GetHistory())) return true;
+  if (GetHistoryId(frame.ballot.epoch) == other.GetHistory()) {
+    uint64_t& epoch = foreign_epochs_[other.GetHistory()];
+    epoch = std::max(epoch, frame.ballot.epoch);
+  }
   // A host gives up a history without facts when it is asked to vote.
   const bool has_facts = !is_search || frame.has_had_facts || other.erased_version != FactVersion{};
   if (HasMerged(other, set.GetHistory())) {
@@ -112,6 +118,30 @@ void WitnessGroup::AdvanceLineage() {
   if (is_confirmed || !lineage.merging_histories.empty())
     ProposeSet(GetWitnessSet().current, GetWitnessSet().next);
   if (is_confirmed) delegate_.HandleHistoryConfirmation();
+}
+
+// If the owner and its witnesses return to backups, a later disk of any of them has a higher
+// watermark, under which the facts that are written now would look erased. An owner whose election
+// proves little keeps a low epoch, so that the hosts that it has missed still supersede it.
+void WitnessGroup::RaiseEpoch() {
+  const HistoryId history = GetWitnessSet().GetHistory();
+  uint64_t& epoch = coordination_.ballot.epoch;
+  if (GetHistoryId(epoch) != history) epoch = 0;
+  if (const auto found = foreign_epochs_.find(history); found != foreign_epochs_.end())
+    epoch = std::max(epoch, found->second);
+  const auto get_vote = [&](HostId host) {
+    const bool lacks_set =
+        search_ && search_->HasResponded(host) && !informed_hosts_.contains(host);
+    return lacks_set ? Vote::kNo : Vote::kYes;
+  };
+  if (!IsOwner() || GetWitnesses().empty() ||
+      std::ranges::any_of(GetWitnesses(), std::bind_front(&WitnessGroup::IsVoteWaived, this)) ||
+      !HasQuorum(Quorum::kWrite, GetWitnesses(), get_vote)) {
+    return;
+  }
+  const int64_t seconds =
+      std::clamp<int64_t>(services_.options.start_unix_seconds, 0, kMaxClockEpoch);
+  epoch = std::max(epoch, (uint64_t{history} << kHistoryIdShift) + seconds);
 }
 
 std::vector<HostId> WitnessGroup::ListUnsearchedHosts() const {

@@ -1,0 +1,26 @@
+# K903: A host that missed the restore of a cluster erases the coflows that were completed since
+
+Status: fixed
+Severity: lost data
+
+**Found by** reading the code for K839, and then shown on real daemons.
+
+**Symptom.** P1, after a fault beyond the model. An owner and two witnesses return to backups and complete new coflows. The third witness
+then returns with a disk from between the backup and the restore. The owner reports that another daemon has replaced it, and after the
+restart that this error asks for, the new coflows are gone.
+
+**Cause.** The restore also undid the epochs, so the new facts had lower versions than the third witness's watermark, and counted as erased.
+
+**Fix.** An owner's first ballot after its search is at least the Unix time of its start in seconds. Any higher ballot is legal in Paxos, so
+no promise inside the fault model depends on that clock. An owner without witnesses, with a waived one, or whose
+witnesses have lost its set,
+keeps the next epoch: its election may have missed the current witnesses, which must still supersede it.
+
+The epoch can still go backward if the wall clock is behind an earlier start's, or there was more than one election a second since that
+start, or in those excepted cases.
+
+**Cost.** The facts that only the third witness has are overwritten, except for its releases. That already happened if no election lay
+between the backup and the restore.
+
+**Tests.** `LostCommitTest.WitnessThatMissedARestoreErasesNoLaterCoflow` and `operations/unrestored_witness_erases_later_coflows`. Both
+failed without the fix.
