@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: other
-Remaining: A sender that `Open` did not list still learns of a demotion only from its receiver, and a sender or lead that itself lacks CPU time is still late.
+Remaining: Within 350 ms of the deadline, a sender that `Open` did not list learns of a demotion only from its receiver, and a sender or lead that itself lacks CPU time is still late.
 
 **Found by** the checks of releases 0.2.0 and 0.5.0.
 
@@ -14,10 +14,14 @@ on 250 VMs has no diagnosis. Data and statuses are not affected.
 restarted lead and for its status.
 
 **Fix**: If a receiver has not acknowledged a demotion after 100 ms, the lead itself tells that receiver's listed senders. A daemon
-that gets no CPU time can still take longer to read it.
+that gets no CPU time can still take longer to read it. The lead does not know the other senders, and a sender does not know whether it is listed. So
+each sender registers at the lead if its coflow is still pending, with unsent bytes, 75 to 150 ms after a `Send` that had over 350 ms left.
 
-**Cost**: One Status frame and its acknowledgement for each sender of a slow or dead receiver.
+**What failed**: With a limit of 200 ms instead, stored `crossed` on 128 simulated hosts sent 5% to 7% more datagrams. It lost 0.2 to 0.5 points, and 4.5 to 6.1 with 40 us
+of CPU time for each datagram (three seeds), so the fix itself overloaded the daemons.
 
-**Tests**: `SlowRelayTest`, whose two tests failed without the fix. `LeadPriorityTest` now drops these frames, so that it still tests the
+**Cost**: One Status frame and its acknowledgement for each sender of a slow or dead receiver. A sender that registers costs its lead as much as a watching host.
+
+**Tests**: `SlowRelayTest`, whose tests failed without the fixes. `LeadPriorityTest` now drops these frames, so that it still tests the
 receiver's relay. `status/starved_receiver_priority_split` held in 3 of 3 runs, but also in 2 of 2 without the fix, so it is no evidence.
-`status/unlisted_sender_priority_split` stops the receiver of an unlisted sender, and is expected to fail. Its control lists the sender.
+`status/unlisted_sender_priority_split` stops the receiver of an unlisted sender. `status/unlisted_sender_of_short_query` does that with a timeout of 340 ms, and is expected to fail.

@@ -4,7 +4,8 @@
 namespace coflow {
 namespace {
 
-class SlowRelayTest : public ScenarioTest {
+// The parameter tells whether Open lists the second sender.
+class SlowRelayTest : public ScenarioTest, public testing::WithParamInterface<bool> {
  protected:
   static constexpr HostId kLead = 0;
   static constexpr HostId kSlowReceiver = 2;
@@ -12,16 +13,17 @@ class SlowRelayTest : public ScenarioTest {
   static constexpr HostId kSecondSender = 5;
 
   // The flow to host 3 is not sent, so the coflow stays pending.
-  void SetUp() override {
+  void StartCoflow(Duration timeout, uint64_t flow_size) {
     Start({.host_count = 8, .fabric = {.link_mbps = 20}});
     cluster->RunFor(1s);
-    coflow = Create(
-        kLead,
-        {.timeout = 100s,
-         .flows = {{0, 1, kFirstSender}, {1, kSlowReceiver, kSecondSender}, {2, 3, kFirstSender}}});
+    coflow = Create(kLead, {.timeout = timeout,
+                            .flows = {{0, 1, kFirstSender},
+                                      {1, kSlowReceiver, GetParam() ? kSecondSender : kUnknownHost},
+                                      {2, 3, kFirstSender}}});
     Open(coflow);
-    for (const size_t index : {0, 1}) Send(coflow, coflow.flows[index], 24'000'000);
-    cluster->RunFor(500ms);
+    Send(coflow, coflow.flows[0], flow_size);
+    Send(coflow, {1, kSlowReceiver, kSecondSender}, flow_size);
+    cluster->RunFor(timeout / 200);
     GetHost(kSlowReceiver).Pause();
   }
   bool IsDemoted(HostId host) {
@@ -30,7 +32,8 @@ class SlowRelayTest : public ScenarioTest {
     return Finish(log).GetLast<ReportList>()->reports.at(0).update.status == Status::kDemoted;
   }
   void ExpectOnePriority() {
-    while (!IsDemoted(kFirstSender)) ASSERT_LT(cluster->GetTime(), coflow.deadline - 90s);
+    while (!IsDemoted(kFirstSender))
+      ASSERT_LT(cluster->GetTime(), coflow.deadline - coflow.spec.timeout * 9 / 10);
     cluster->RunFor(190ms);
     EXPECT_TRUE(IsDemoted(kSecondSender));
   }
@@ -38,15 +41,25 @@ class SlowRelayTest : public ScenarioTest {
   Coflow coflow;
 };
 
-TEST_F(SlowRelayTest, DemotionByAPort) {
+TEST_P(SlowRelayTest, DemotionOfAQuery) {
+  StartCoflow(900ms, 500'000);
+  Send(coflow, coflow.flows[2], 5'000'000);
+  ExpectOnePriority();
+}
+
+TEST_P(SlowRelayTest, DemotionByAPort) {
+  StartCoflow(100s, 24'000'000);
   Send(coflow, coflow.flows[2], 250'000'000);
   ExpectOnePriority();
 }
 
-TEST_F(SlowRelayTest, DemotionByARestartOfTheLead) {
+TEST_P(SlowRelayTest, DemotionByARestartOfTheLead) {
+  StartCoflow(100s, 24'000'000);
   Restart(kLead);
   ExpectOnePriority();
 }
+
+INSTANTIATE_TEST_SUITE_P(Listed, SlowRelayTest, testing::Bool());
 
 }  // namespace
 }  // namespace coflow

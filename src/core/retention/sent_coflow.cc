@@ -15,6 +15,8 @@ constexpr Duration kPollJitter = 40ms;
 constexpr Duration kMaxCopyWait = 40ms;
 // Below this timeout the wait costs more, so a flow that needs grants is offered at once.
 constexpr Duration kMinCopyWaitTimeout = 20ms;
+// With less, the coflow ends within the 200 ms of promise P3 after the sender would register.
+constexpr Duration kMinRegistrationTimeLeft = kMaxUrgentTimeout + 200ms;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
@@ -122,6 +124,12 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   }
   if (MonitorsReceivers()) sender_.receiver_monitor_.AddHost(request.receiver);
   if (sender_.receiver_monitor_.IsSilent(request.receiver)) WatchLead();
+  // The lead may not know this sender, and a receiver that lacks CPU time relays a demotion late.
+  if (spec.lead != services_.options.host && spec.lead != request.receiver &&
+      (spec.finish_late || deadline_ > services_.now + kMinRegistrationTimeLeft) &&
+      !pending_timer_.IsSet()) {
+    pending_timer_.Set(services_.now + services_.AddJitter(kMaxUrgentTimeout));
+  }
   UpdateDemand();
   if (IsOver() || outcome_.IsMoved(request.receiver)) return CheckFlow(flow);
   InitialGrant grant = ComputeUnscheduledGrant(sender_.ports_, *this, flow);
@@ -489,7 +497,15 @@ void SentCoflow::HandleMembership() {
 }
 
 void SentCoflow::WatchLead() {
-  if (!MonitorsReceivers() || outcome_.IsFinal(spec)) return;
+  if (MonitorsReceivers() && !outcome_.IsFinal(spec)) RegisterAtLead();
+}
+
+void SentCoflow::HandlePendingTimeout() {
+  if (outcome_.GetStatus() == Status::kPending && !IsOver() && GetUnfinishedCount() > 0)
+    RegisterAtLead();
+}
+
+void SentCoflow::RegisterAtLead() {
   if (!view_) view_ = sender_.follower_.GetView(spec, GetKey());
   if (!std::exchange(view_->host_state.is_watching, true)) view_->QueryLead();
   MergeOutcome(view_->GetOutcome());

@@ -109,6 +109,9 @@ class SentCoflow final : public OutboundGroup {
   [[nodiscard]] bool IsOver() const;
   [[nodiscard]] Time GetResultDeadline() const;
   void UpdateDemand();
+  void HandlePendingTimeout();
+  // The lead then announces each change of the outcome to this host.
+  void RegisterAtLead();
   void CheckFlow(SentFlow& flow);
 
   void OfferAgainSoon(SentFlow& flow);
@@ -136,13 +139,14 @@ class SentCoflow final : public OutboundGroup {
   Time deadline_;  // The best estimate, for scheduling.
   Time latest_deadline_;
   Time progress_time_;  // Of the last Send or response.
-  ViewRef view_;        // Only on the lead, or after a proposal or WatchLead.
+  ViewRef view_;        // Only on the lead, or after a proposal or RegisterAtLead.
   // A flow has one receiver; the key includes it so that a wrong one gets the receiver's error.
   absl::btree_map<FlowKey, std::unique_ptr<SentFlow>> flows_;
   uint64_t total_size_ = 0;
   std::optional<FlowKey> sweep_cursor_;
   FlowKey spill_cursor_;
   Timer timer_;
+  Timer pending_timer_{services_.timers, [this] { HandlePendingTimeout(); }};
 };
 
 }  // namespace coflow
