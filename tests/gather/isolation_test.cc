@@ -63,9 +63,21 @@ TEST_F(GatherIsolationTest, UnsentRepliesLeaveRoomForAnotherUser) {
   GatherRequest request{.timeout = 2s, .shards = std::vector<ReplicaList>(6, {1})};
   request.service_owner_uid = kSimulatedUid;
   ExpectComplete(Launch(request, 2));
-  // The first user keeps its share.
-  request.shards.resize(12, {1});
-  EXPECT_EQ(Finish(Launch(request, 2)).updates.back().miss_reason, MissReason::kShardFailed);
+}
+
+TEST_F(GatherIsolationTest, RepliesForADeadLeadMakeRoomForTheSameUser) {
+  Start({.host_count = 3, .node = {.memory_quota_bytes = 8 << 20}});
+  reply_size = 260'000;
+  handler = [this](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 100ms}; };
+  const GatherRequest request{.timeout = 30s, .shards = std::vector<ReplicaList>(16, {1})};
+  Observation& first = Launch(request);
+  cluster->RunFor(50ms);
+  cluster->GetHost(0).Pause();
+  cluster->RunFor(2s);
+  ExpectComplete(Launch(request, 2));
+  // The lead was only paused, so the evicted calls run again.
+  cluster->GetHost(0).Resume();
+  ExpectComplete(first);
 }
 
 TEST_F(GatherIsolationTest, DiscardedReplyFailsOver) {
@@ -85,6 +97,9 @@ TEST_F(GatherIsolationTest, DiscardedReplyFailsOver) {
   request.service_owner_uid = kSimulatedUid;
   ExpectComplete(Launch(request, 2));
   EXPECT_GT(cluster->GetHost(1).GetMetrics().call_errors_sent, 0);
+  // The first user keeps its share.
+  request.shards.resize(12, {1});
+  EXPECT_EQ(Finish(Launch(request, 2)).updates.back().miss_reason, MissReason::kShardFailed);
   cluster->GetHost(0).Resume();
   for (Observation* seen : gathers) ExpectComplete(*seen);
 }

@@ -315,6 +315,27 @@ TEST_F(SenderTranscriptTest, DelayedRequestDoesNotRunAnExpiredCallAgain) {
   EXPECT_EQ(calls.size(), 2);
 }
 
+TEST_F(SenderTranscriptTest, FastClockTakesNoRunningGatherForExpired) {
+  RequestFrame request = MakeRequest(1);
+  request.time_left = request.body->timeout = 20s;
+  transcript.Feed(kLead, request);
+  Answer(0, 100);
+  transcript.RunFor(20s);
+  // The lead's clock has lost 1 s meanwhile. Its third gather overtakes the second, and expires.
+  RequestFrame second = MakeRequest(2);
+  RequestFrame third = MakeRequest(3);
+  second.issue_time = third.issue_time = request.issue_time + 19s;
+  third.time_left = third.body->timeout = 20ms;
+  transcript.Feed(kLead, third);
+  Answer(1, 100);
+  transcript.RunFor(100ms);
+  transcript.Feed(kLead, third);
+  transcript.Feed(kLead, request);
+  EXPECT_EQ(calls.size(), 2);
+  transcript.Feed(kLead, second);
+  EXPECT_EQ(calls.size(), 3);
+}
+
 class EvictingSenderTranscriptTest : public SenderTranscriptTest {
  protected:
   EvictingSenderTranscriptTest() : SenderTranscriptTest({.max_coflow_count = 1}) {}

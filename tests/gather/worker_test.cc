@@ -50,6 +50,39 @@ class WorkerTest : public GatherTest {
   [[nodiscard]] size_t CountCalls(HostId host) const { return ListStartedIds(host).size(); }
 };
 
+TEST_F(WorkerTest, PausedProcessBlocksOnlyItsOwnWorkers) {
+  StartHosts(2);
+  bool is_paused = false;
+  int held_count = 0;
+  SimulatedHost& host = cluster->GetHost(1);
+  for (const bool can_pause : {true, false}) {
+    // The answers take longer than the handlers, so calls are delivered ahead.
+    host.Submit(ServeRequest{"short", {.concurrency = 1}}, [&, can_pause](const NodeReply& reply) {
+      const auto* call = std::get_if<ServiceCall>(&reply);
+      if (call == nullptr) return;
+      if (can_pause && is_paused) {
+        ++held_count;
+        return;
+      }
+      const PayloadRef payload = MakeReply(*call);
+      const AnswerRequest answer{call->call_id, host.GetLocalTime(),
+                                 ComputePayloadChecksum(payload), payload,
+                                 host.GetLocalTime() + 100us};
+      cluster->GetQueue().Schedule(cluster->GetTime() + 150us,
+                                   [&host, answer] { host.Submit(answer, nullptr); });
+    });
+  }
+  cluster->RunFor(1ms);
+  const GatherRequest request{
+      .service = "short", .timeout = 200ms, .shards = std::vector<ReplicaList>(64, {1})};
+  RunStream(request, 10, 50ms);
+  is_paused = true;
+  RunGather(request);
+  ASSERT_GT(held_count, 1);
+  cluster->RunFor(5s);
+  ExpectComplete(Launch(request));
+}
+
 TEST_F(WorkerTest, CallsRunByDeadlineAndOneAtATime) {
   StartHosts(2);
   LaunchHinted(10, 300ms, {{1}});

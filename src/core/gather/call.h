@@ -70,7 +70,8 @@ struct Call {
 
   CallKey key;
   CoflowSpec spec;
-  Time deadline;  // This host's estimate, which is never early.
+  Time deadline;            // This host's estimate, which is early only if its clock is faster.
+  bool is_expired = false;  // `deadline` is then the time at which the call is freed.
   CallState state = CallState::kWaiting;
   Status status = Status::kPending;  // The latest that any frame has shown.
   SpareReason spare_reason = SpareReason::kNone;

@@ -20,6 +20,8 @@ constexpr double kMinRetainedQuotaShare = 0.125;
 // for more bytes, so that it has seen every call before the rest of the quota is used up.
 constexpr uint64_t kMinSkippedCallCount = 64;
 constexpr uint64_t kBytesPerSkippedCall = kCallOverheadBytes / 4;
+// Nothing reliably tells a sender that its lead has died, or has ended the gather.
+constexpr Duration kIdleReplyTimeout = 1s;
 
 uint64_t EstimateMemoryBytes(const PayloadRef& payload) {
   return payload ? static_cast<uint64_t>(kPayloadMemoryFactor * payload->GetSize()) : 0;
@@ -301,6 +303,13 @@ bool CallServer::IsUnfinished(const Call& call) {
   return call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished());
 }
 
+bool CallServer::IsIdle(const Call& call) const {
+  const Time answer_time =
+      call.arrival_time + call.queue_time_us * 1us + call.handler_time_us * 1us;
+  return services_.now >
+         std::max(answer_time, sender_.GetTurnTime(call.key.first)) + kIdleReplyTimeout;
+}
+
 bool CallServer::HasUnfinishedCalls() {
   return std::ranges::any_of(calls_, [&](const auto& entry) { return IsUnfinished(entry.second); });
 }
@@ -324,19 +333,27 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
       unanswered_bytes_.GetCount(uid) + router_.GetDownloadBytes(uid) >= share_bytes) {
     return false;
   }
+  const auto exceeds_user_limit = [&] {
+    // Reassembly evicts no unsent reply, so it keeps a quarter of the rest.
+    const uint64_t max_user_bytes = memory.quota_bytes - (memory.quota_bytes - share_bytes) / 4;
+    return GetUserBytes(uid) >= share_bytes && GetUserBytes(uid) + new_bytes > max_user_bytes;
+  };
+  // An evicted call may have to run again, so an unsent reply only makes room for a refused one.
+  const auto can_evict = [&](const Call& call) {
+    return !IsUnfinished(call) ||
+           (new_bytes > 0 && (exceeds_user_limit() ? call.spec.owner_uid == uid : !fits()) &&
+            IsIdle(call));
+  };
   for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count)) {
       if (new_bytes == 0) return fits();
-      const bool is_within_share = GetUserBytes(uid) < share_bytes;
-      // Reassembly evicts no unsent reply, so it keeps a quarter of the rest.
-      const uint64_t max_user_bytes = memory.quota_bytes - (memory.quota_bytes - share_bytes) / 4;
-      if (!is_within_share && GetUserBytes(uid) + new_bytes > max_user_bytes) return false;
+      if (exceeds_user_limit()) return false;
       router_.EvictRelayedPayloads(new_bytes);
-      if (is_within_share) EvictExcessReplies(new_bytes);
+      if (GetUserBytes(uid) < share_bytes) EvictExcessReplies(new_bytes);
       return fits();
     }
     Call& call = *finished_calls_.front();
-    if (IsUnfinished(call)) {
+    if (!can_evict(call)) {
       ++skipped_count;
       finished_calls_.splice(finished_calls_.end(), finished_calls_, finished_calls_.begin());
     } else {
@@ -538,11 +555,21 @@ void CallServer::EraseCall(Call& call) {
   calls_.erase(key);
 }
 
+// ExpiredCalls covers other gathers too, so it gets only deadlines that a slower lead has reached.
+void CallServer::ExpireCall(Call& call) {
+  const Time latest_deadline = call.deadline + Scale(call.timeout, kClockRateTolerance);
+  if (std::exchange(call.is_expired, true) || services_.now >= latest_deadline) {
+    expired_calls_.Add(call.key.first, call.spec);
+    return EraseCall(call);
+  }
+  CancelCall(call);
+  calls_by_deadline_.erase({std::exchange(call.deadline, latest_deadline), call.key});
+  calls_by_deadline_.emplace(call.deadline, call.key);
+}
+
 void CallServer::Poll() {
   while (!calls_by_deadline_.empty() && calls_by_deadline_.begin()->first <= services_.now) {
-    Call& call = calls_.at(calls_by_deadline_.begin()->second);
-    expired_calls_.Add(call.key.first, call.spec);
-    EraseCall(call);
+    ExpireCall(calls_.at(calls_by_deadline_.begin()->second));
   }
   if (services_.memory.GetReassemblyBytes() > 0)
     EvictFinishedCalls(/*uid=*/0, /*call_count=*/0, /*size=*/0);

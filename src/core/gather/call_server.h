@@ -55,6 +55,8 @@ class CallServer {
  private:
   // True until the call's reply or error has been sent once, or the call is cancelled.
   bool IsUnfinished(const Call& call);
+  // For an answered call: its gather has had no grant for a while.
+  [[nodiscard]] bool IsIdle(const Call& call) const;
   // A local time by which the frame had certainly been issued.
   Time BoundIssueTime(HostId peer, const RequestFrame& frame);
   void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
@@ -82,6 +84,7 @@ class CallServer {
   void FailCall(Call& call, const Error& error);
   void CancelCall(Call& call);
   void EraseCall(Call& call);
+  void ExpireCall(Call& call);
   // Sends whatever the call's state and grant permit.
   void Respond(Call& call);
   void RespondToRetry(Call& call);

@@ -1,5 +1,7 @@
 #include "core/gather/worker_pool.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 
 #include "base/check.h"
@@ -57,7 +59,6 @@ bool WorkerPool::Retire(RequestHandle handle) {
   Registration& registration = *std::ranges::find(registrations_, handle, &Registration::handle);
   if (std::exchange(registration.is_retired, true)) return false;
   worker_count_ -= registration.worker_count;
-  held_count_ -= registration.held_count;
   AnnounceAccessList();
   return true;
 }
@@ -104,7 +105,12 @@ bool WorkerPool::CanDeliver() const {
 }
 
 bool WorkerPool::HasSpareWorker() const {
-  return held_count_ < kGatherTuning.pool.spare_worker_share * worker_count_;
+  uint32_t busy_count = 0;
+  for (const Registration& registration : registrations_) {
+    if (!registration.is_retired)
+      busy_count += std::min(registration.held_count, registration.worker_count);
+  }
+  return busy_count < kGatherTuning.pool.spare_worker_share * worker_count_;
 }
 
 void WorkerPool::Deliver(Call& call, Duration expected_time) {
@@ -116,7 +122,6 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
       });
   COFLOW_CHECK(!registration.is_retired);
   ++registration.held_count;
-  ++held_count_;
   SetState(call.state, CallState::kRunning);
   const Duration queue_time = services_.now - call.arrival_time;
   call.queue_time_us = queue_time / 1us;
@@ -160,7 +165,6 @@ const Call* WorkerPool::FindCall(uint64_t call_id) const {
 void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative) {
   delivery.holds_worker = false;
   --delivery.registration->held_count;
-  held_count_ -= delivery.registration->is_retired ? 0 : 1;
   user_loads_.NoteQuery(delivery.uid, {}, handler_time / std::max(worker_count_, 1U), 0);
   handler_seconds_.AddValue(handler_time / 1.0s);
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
@@ -203,21 +207,35 @@ Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
 }
 
 void WorkerPool::ListBusyTimes(std::vector<Duration>& busy_times) const {
-  busy_times.clear();
-  Duration lookahead_work{};
+  // A call that was delivered ahead delays only the workers of its own registration.
+  struct Workers {
+    std::span<Duration> busy_times;
+    size_t busy_count = 0;
+    Duration lookahead_work{};
+  };
+  busy_times.assign(worker_count_, {});
+  absl::flat_hash_map<const Registration*, Workers> workers_by_registration;
+  std::span<Duration> rest(busy_times);
+  for (const Registration& registration : registrations_) {
+    if (registration.is_retired) continue;
+    workers_by_registration[&registration].busy_times = rest.first(registration.worker_count);
+    rest = rest.subspan(registration.worker_count);
+  }
   for (const auto& [call_id, delivery] : deliveries_) {
     if (!delivery.holds_worker || delivery.registration->is_retired) continue;
+    Workers& workers = workers_by_registration.at(delivery.registration);
     const Duration age = services_.now - delivery.time;
-    const Duration time =
-        std::max(delivery.expected_time - age, Scale(age, kGatherTuning.pool.overrun_share));
-    if (busy_times.size() < worker_count_) {
-      busy_times.push_back(time);
+    if (workers.busy_count < workers.busy_times.size()) {
+      workers.busy_times[workers.busy_count++] =
+          std::max(delivery.expected_time - age, Scale(age, kGatherTuning.pool.overrun_share));
     } else {
-      lookahead_work += delivery.expected_time;
+      workers.lookahead_work += delivery.expected_time;
     }
   }
-  busy_times.resize(worker_count_);
-  for (Duration& time : busy_times) time += lookahead_work / worker_count_;
+  for (const auto& [registration, workers] : workers_by_registration) {
+    for (Duration& time : workers.busy_times)
+      time += workers.lookahead_work / registration->worker_count;
+  }
   std::ranges::sort(busy_times);
 }
 

@@ -90,7 +90,6 @@ class WorkerPool {
   std::optional<AccessList> awaited_list_;
   HandlerTimeModel model_;
   uint32_t worker_count_ = 0;
-  uint32_t held_count_ = 0;
   Histogram queue_seconds_{kCallSecondsBounds};
   Histogram handler_seconds_{kCallSecondsBounds};
   // Moving averages over recent calls.
