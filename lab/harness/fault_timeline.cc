@@ -53,7 +53,7 @@ bool FaultTimeline::HasLostBothCopies(HostId receiver, HostId holder, Interval w
   return false;
 }
 
-// Any further fault of a host that takes part in the repair restarts the repair time.
+// The repair time does not pass during a further fault of a host that takes part in the repair.
 Duration FaultTimeline::ComputeRepairDeadline(const FaultRecord& loss, HostId other_host) const {
   Duration start = loss.interval.end;
   // Only a third host can take the copy of one that is declared lost.
@@ -65,11 +65,14 @@ Duration FaultTimeline::ComputeRepairDeadline(const FaultRecord& loss, HostId ot
     faults.insert(faults.end(), host_faults_[loss.host].begin(), host_faults_[loss.host].end());
   }
   SortByStart(faults);
+  Duration remaining_time = limits_.repair_time;
   for (const FaultRecord& fault : faults) {
-    if (fault.interval.start > start + limits_.repair_time) break;
-    if (fault.kind != FaultKind::kClientRestart) start = std::max(start, fault.interval.end);
+    if (fault.interval.start > start + remaining_time) break;
+    if (fault.kind == FaultKind::kClientRestart) continue;
+    remaining_time -= std::max(fault.interval.start, start) - start;
+    start = std::max(start, fault.interval.end);
   }
-  return start + limits_.repair_time;
+  return start + remaining_time;
 }
 
 }  // namespace coflow

@@ -159,6 +159,17 @@ TEST_F(CheckerTest, FindsDataThatIsLostAfterTheRepairTime) {
   EXPECT_THAT(ListFailedChecks(), IsEmpty());
 }
 
+TEST_F(CheckerTest, FurtherFaultExtendsTheRepairTimeOnlyByItsDuration) {
+  AddUpdate(800, Status::kComplete);
+  AddFault(FaultKind::kEmptyDisk, 1, 900, 950);
+  AddFault(FaultKind::kPartition, 1, 2800, 2900);
+  AddFault(FaultKind::kEmptyDisk, 0, 3100, 3200);
+  AddRead(std::nullopt, 0, 4000);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/lost-data"));
+  AddFault(FaultKind::kPartition, 1, 2000, 2100);
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+}
+
 TEST_F(CheckerTest, ExemptsOnlyTheFlowWhoseHoldersFailed) {
   AddUpdate(800, Status::kComplete);
   AddFault(FaultKind::kEmptyDisk, 0, 1000, 1100);
