@@ -14,4 +14,4 @@ reads are reported as a failed disk.
 
 **Cost.** Each hung read keeps a thread.
 
-**Tests.** `StalledScrubTest.HungReadCountsAsDamageAndOtherFlowsAreStillChecked`.
+**Tests.** `StalledScrubTest.HungReadIsNoLossAndOtherFlowsAreStillChecked`. This fix caused K980 and K981.

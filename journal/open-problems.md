@@ -30,7 +30,7 @@ Its figures were measured on 0.5.0 or earlier.
 
 An independent, model-run review of the tests found these.
 
-- A further fault still restarts the window of exempt losses, and the audit counts a busy loop as a stall.
+- The audit counts a busy loop as a stall.
 
 ## Leads that are not reproduced
 

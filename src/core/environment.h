@@ -59,6 +59,8 @@ class Environment {
   // act on that state. From the Node's constructor, it fails the start. Later, the host counts as
   // lost until it restarts.
   virtual void ReportDiskFailure(const Error& cause) { LogWarning(cause.message); }
+  // The disk does not respond to reads. The host counts as lost until a call without a `cause`.
+  virtual void SetReadFailure(const std::optional<Error>& /*cause*/) {}
 
   // Called at the lead, once for each gather and stored coflow, when its final status is decided.
   virtual void RecordOutcome(const OutcomeRecord& /*record*/) {}

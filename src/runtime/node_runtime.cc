@@ -390,6 +390,10 @@ void NodeRuntime::ReportDiskFailure(const Error& cause) {
   tasks_.Wake();
 }
 
+void NodeRuntime::SetReadFailure(const std::optional<Error>& cause) {
+  store_->SetReadFailure(cause);
+}
+
 void NodeRuntime::LogWarning(std::string_view message) {
   LogEvent(spdlog::level::warn, "protocol", message);
 }

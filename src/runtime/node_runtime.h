@@ -119,6 +119,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   }
   void LogWarning(std::string_view message) override;
   void ReportDiskFailure(const Error& cause) override;
+  void SetReadFailure(const std::optional<Error>& cause) override;
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
   void HandleDisconnect(ClientId client) override;

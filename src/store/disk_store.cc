@@ -92,6 +92,7 @@ class LogAndBlobStore final : public DiskStore {
   }
   [[nodiscard]] std::optional<Error> GetDiskFailure() const override {
     if (marked_failure_) return marked_failure_;
+    if (read_failure_) return read_failure_;
     for (const std::optional<Error>& error :
          {log_.GetPersistentError(), blobs_.GetPersistentError()}) {
       if (error && error->code != ErrorCode::kResourceExhausted) return error;
@@ -110,6 +111,7 @@ class LogAndBlobStore final : public DiskStore {
     space_monitor_.StartCheck();
   }
   void MarkDiskFailed(Error cause) override { marked_failure_ = std::move(cause); }
+  void SetReadFailure(const std::optional<Error>& cause) override { read_failure_ = cause; }
   [[nodiscard]] std::optional<std::string> GetRecoveryWarning() const override {
     return recovery_warning_;
   }
@@ -129,6 +131,7 @@ class LogAndBlobStore final : public DiskStore {
   std::optional<std::string> recovery_warning_;
   LogOrigin log_origin_;
   std::optional<Error> marked_failure_;
+  std::optional<Error> read_failure_;
   BlobStore blobs_;
   Log log_;
   SpaceMonitor space_monitor_;

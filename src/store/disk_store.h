@@ -64,6 +64,8 @@ class DiskStore : public Store {
   virtual void StartDiskCheck() = 0;
   // The disk counts as failed until the store is opened again.
   virtual void MarkDiskFailed(Error cause) = 0;
+  // The disk also counts as failed until a call without a `cause`.
+  virtual void SetReadFailure(const std::optional<Error>& cause) = 0;
   // What the recovery has discarded, if anything.
   [[nodiscard]] virtual std::optional<std::string> GetRecoveryWarning() const = 0;
 };

@@ -12,12 +12,13 @@ CopySearch::Request::Request(CopySearch& search, HostId host)
       }) {}
 
 CopySearch::CopySearch(NodeServices& services, Transmitter& transmitter, Peers& peers,
-                       const PeerMonitor& holder_monitor, Inventory& inventory)
+                       const PeerMonitor& holder_monitor, Inventory& inventory, Scrubber& scrubber)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
       holder_monitor_(holder_monitor),
       inventory_(inventory),
+      scrubber_(scrubber),
       timer_(services.timers, [this] { HandleTick(); }) {}
 
 void CopySearch::HandleChange(const Holding& holding) {
@@ -114,8 +115,9 @@ void CopySearch::HandleTick() {
     const Holding* holding = inventory_.FindHolding(key);
     if (holding == nullptr) continue;
     missing_count += holding->manifest->CountFlows(FlowState::kMissing);
-    const size_t lost_count = holding->manifest->CountFlows(FlowState::kLost);
+    size_t lost_count = holding->manifest->CountFlows(FlowState::kLost);
     if (has_settled && lost_count > 0) inventory_.NoteChange(key);
+    lost_count -= scrubber_.CountUnconfirmedLosses(*holding);
     // A sender rightly drops its copy of a coflow that missed while this host was down.
     if (!requests_.empty() || lost_count <= reported_count || !holding->outcome.IsSuccess())
       continue;

@@ -3,14 +3,14 @@
 // flow that is still absent when all have done so is lost.
 #pragma once
 
-#include "core/retention/inventory.h"
+#include "core/retention/scrubber.h"
 
 namespace coflow {
 
 class CopySearch {
  public:
   CopySearch(NodeServices& services, Transmitter& transmitter, Peers& peers,
-             const PeerMonitor& holder_monitor, Inventory& inventory);
+             const PeerMonitor& holder_monitor, Inventory& inventory, Scrubber& scrubber);
 
   // Call after any change of the holding. While flows are absent, an overdue holder starts a
   // search.
@@ -48,6 +48,7 @@ class CopySearch {
   Peers& peers_;
   const PeerMonitor& holder_monitor_;
   Inventory& inventory_;
+  Scrubber& scrubber_;
 
   // The holdings with absent flows, and how many of those the counter flows_lost includes.
   absl::btree_map<CoflowKey, size_t> reported_loss_counts_;

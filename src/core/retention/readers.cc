@@ -321,7 +321,17 @@ std::optional<HostId> Readers::FindSource(const ManifestFlow& flow) const {
   return flow.state == FlowState::kLost ? search_.FindPendingHost() : flow.holder;
 }
 
+bool Readers::MayBeIntact(const Holding& holding, const ManifestFlow& flow) const {
+  return scrubber_.IsVerdictPending(MakeCopyId(holding.key, services_.options.host, flow.attempt));
+}
+
 Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const {
+  if (MayBeIntact(holding, flow)) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "neither this host's disk nor another host has returned flow {} of coflow {}",
+                     flow.attempt.flow_id, holding.spec.id)
+        .value();
+  }
   const std::optional<HostId> host = FindSource(flow);
   if (!host) {
     return MakeError(ErrorCode::kDataLoss,
@@ -366,7 +376,7 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
           .value();
     }
     if (flow != nullptr && holding.NeedsCopies() &&
-        !(flow->state == FlowState::kLost && search_.IsSettled())) {
+        !(flow->state == FlowState::kLost && search_.IsSettled() && !MayBeIntact(holding, *flow))) {
       // The flow can be queued behind others that its source is returning.
       const Time recovery_time =
           std::max(holding.recovery_time,

@@ -65,6 +65,8 @@ class Readers {
                                                         const Holding* holding) const;
   // The host that may yet return an absent flow.
   [[nodiscard]] std::optional<HostId> FindSource(const ManifestFlow& flow) const;
+  // Whether this host still has bytes of the absent flow that are not known to be damaged.
+  [[nodiscard]] bool MayBeIntact(const Holding& holding, const ManifestFlow& flow) const;
   [[nodiscard]] Error ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const;
   // Has the collected flows verified, and then collects them again.
   void StartVerification(RequestHandle handle, Operation& operation, const FlowData& data);

@@ -121,6 +121,23 @@ void Scrubber::MarkUnreadable(const CopyId& id) {
     HandleResult(id, *version, CheckResult::kUnreadable);
 }
 
+bool Scrubber::IsVerdictPending(const CopyId& id) {
+  const auto entry = suspects_.find(id);
+  return entry != suspects_.end() && entry->second.failure_count < kDamageFailureCount &&
+         FindVersion(id) == entry->second.version;
+}
+
+size_t Scrubber::CountUnconfirmedLosses(const Holding& holding) {
+  const HostId host = services_.options.host;
+  return std::count_if(suspects_.lower_bound({holding.key, host}),
+                       suspects_.upper_bound({holding.key, host, UINT64_MAX, UINT64_MAX}),
+                       [&](const auto& entry) {
+                         const CopyId& id = entry.first;
+                         return IsVerdictPending(id) &&
+                                holding.manifest->FindFlow(id.flow_id)->state == FlowState::kLost;
+                       });
+}
+
 void Scrubber::VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,
                            std::function<void()> on_finished) {
   std::vector<Range> ranges;
@@ -228,6 +245,8 @@ void Scrubber::HandleResult(const CopyId& id, uint64_t version, CheckResult resu
   const bool is_mismatch = result == CheckResult::kMismatch;
   Suspect& suspect = GetSuspect(id, version);
   const int previous_count = suspect.failure_count;
+  // A read that has not returned is no evidence of damage, however often that happens.
+  if (result == CheckResult::kStalled && previous_count > 0) return;
   const int count = std::clamp(previous_count + 1, is_mismatch ? kDamageFailureCount : 1, 16);
   suspect.failure_count = count;
   suspect.check_time =
@@ -256,15 +275,18 @@ void Scrubber::AbandonStalledChecks() {
     const Range& range = running.check->ranges.at(running.check->range_index);
     if (FindVersion(range.id) == range.version) {
       GetSuspect(range.id, range.version).stalled_read = running.read;
-      HandleResult(range.id, range.version, CheckResult::kUnreadable);
+      HandleResult(range.id, range.version, CheckResult::kStalled);
     }
     if (running.on_finished) running.on_finished();
-    if (stalled_reads_.size() < kMaxStalledReadCount) continue;
-    services_.environment.ReportDiskFailure(MakeError(ErrorCode::kUnavailable,
-                                                      "{} reads of stored flows have not returned",
-                                                      kMaxStalledReadCount)
-                                                .value());
   }
+  std::optional<Error> failure;
+  if (stalled_reads_.size() == kMaxStalledReadCount) {
+    failure = MakeError(ErrorCode::kUnavailable,
+                        "{} reads of stored flows have not returned: the disk is stalled",
+                        kMaxStalledReadCount)
+                  .value();
+  }
+  services_.environment.SetReadFailure(failure);
 }
 
 void Scrubber::AddDueSuspects(std::vector<Range>& ranges) {
@@ -277,9 +299,7 @@ void Scrubber::AddDueSuspects(std::vector<Range>& ranges) {
     const CopyId id = last_suspect_ = entry->first;
     if (FindVersion(id) != suspect.version) {
       suspects_.erase(entry);
-    } else if (is_due && suspect.stalled_read && !suspect.stalled_read->is_complete) {
-      HandleResult(id, suspect.version, CheckResult::kUnreadable);
-    } else if (is_due) {
+    } else if (is_due && (!suspect.stalled_read || suspect.stalled_read->is_complete)) {
       ranges.push_back(MakeRange(id));
     }
   }
@@ -368,7 +388,8 @@ void Scrubber::AddNextChecksums(std::vector<Range>& ranges) {
 }
 
 void Scrubber::HandleTick() {
-  if (inventory_.GetUnreleasedCount() + copies_.GetCoflowCount() == 0) return;
+  if (inventory_.GetUnreleasedCount() + copies_.GetCoflowCount() == 0 && stalled_reads_.empty())
+    return;
   tick_timer_.Set(RoundUpToSecond(services_.now + kScrubTickInterval / 2));
   AbandonStalledChecks();
   if (!checks_.empty()) return;  // The disk is busy.

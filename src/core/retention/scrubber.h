@@ -31,6 +31,10 @@ class Scrubber {
   void AddSuspect(const CopyId& id);
   // Has the effect of a failed read.
   void MarkUnreadable(const CopyId& id);
+  // Whether the bytes are suspect, and may yet prove intact.
+  [[nodiscard]] bool IsVerdictPending(const CopyId& id);
+  // Counts the holding's flows in the state kLost whose verdict is pending.
+  [[nodiscard]] size_t CountUnconfirmedLosses(const Holding& holding);
 
   // Compares `flows` of coflow `key` with their checksums. `on_finished` runs later, from a timer.
   void VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,
@@ -52,7 +56,7 @@ class Scrubber {
     uint64_t block_count = 0;  // As of the last tick.
     int stalled_tick_count = 0;
   };
-  enum class CheckResult : uint8_t { kInconclusive, kIntact, kUnreadable, kMismatch };
+  enum class CheckResult : uint8_t { kInconclusive, kIntact, kUnreadable, kMismatch, kStalled };
   // Bytes that are not known to be intact.
   struct Suspect {
     uint64_t version = 0;
@@ -72,7 +76,7 @@ class Scrubber {
   Range MakeRange(const CopyId& id);
   Suspect& GetSuspect(const CopyId& id, uint64_t version);
   void HandleResult(const CopyId& id, uint64_t version, CheckResult result);
-  // Counts the bytes at which a check hangs as unreadable, so that the others are still scrubbed.
+  // Counts the bytes at which a check hangs as suspect, so that the others are still scrubbed.
   void AbandonStalledChecks();
   void AddDueSuspects(std::vector<Range>& ranges);
   void StartCheck(std::vector<Range> ranges, std::function<void()> on_finished);

@@ -58,7 +58,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       loss_reporter_(services_, transmitter_, peers_),
       scrubber_(services_, inventory_, copies_, std::bind_front(&StoredCoflows::HandleDamage, this),
                 std::bind_front(&StoredCoflows::HandleVerdict, this)),
-      search_(services_, transmitter_, peers_, holder_monitor_, inventory_),
+      search_(services_, transmitter_, peers_, holder_monitor_, inventory_, scrubber_),
       outcome_search_(services_, transmitter_, facts_, follower_, inventory_),
       readers_(services_, facts_, lead_, inventory_, scrubber_, search_, outcome_search_,
                owner_check_),
