@@ -162,5 +162,90 @@ TEST_F(EndedCoflowTest, ReleasesOfAllSingleFlowsLetTheCoflowFinishLate) {
   }
 }
 
+TEST_F(EndedCoflowTest, ReleasesOfAllSingleFlowsLetACoflowThatCannotResumeFinishLate) {
+  for (const bool is_recomputable : {false, true}) {
+    SCOPED_TRACE(is_recomputable);
+    Coflow coflow = Create(0, {.timeout = is_recomputable ? 2s : 1s,
+                               .finish_late = true,
+                               .flows = {{0, 4, 1}, {1, 5, 1}},
+                               .recomputable = is_recomputable});
+    Open(coflow);
+    cluster->RunFor(200ms);
+    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {4});
+    for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, 1000);
+    ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {0}})), std::nullopt);
+    cluster->GetFabric().HealPartitions();
+    ASSERT_TRUE(cluster->RunUntilFinished(*coflow.sends[1], 25s));
+    EXPECT_EQ(GetError(coflow.sends[1]), std::nullopt);
+  }
+}
+
+TEST_F(EndedCoflowTest, FirstOpenFailsAfterAMissAndARestart) {
+  Coflow coflow = Create(0, {.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}}});
+  Send(coflow, coflow.flows[0], 1000);
+  cluster->RunFor(10s);
+  Restart(0);
+  EXPECT_EQ(GetError(GetHost(0).Submit(OpenRequest{coflow.spec, coflow.flows})),
+            ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(EndedCoflowTest, DrainingLeadRefusesAFirstOpenAfterTheDeadline) {
+  Coflow coflow = Create(0, {.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}}});
+  Send(coflow, coflow.flows[0], 1000);
+  cluster->RunFor(3s);
+  GetHost(0).SetDraining(true);
+  EXPECT_EQ(GetError(GetHost(0).Submit(OpenRequest{coflow.spec, coflow.flows})),
+            ErrorCode::kUnavailable);
+  EXPECT_NE(GetError(coflow.sends[0]), std::nullopt);
+}
+
+TEST_F(EndedCoflowTest, ResumingCoflowCountsForADrain) {
+  Coflow coflow = Create(0, {.timeout = 600s, .flows = {{0, 4, 1}}});
+  Open(coflow);
+  cluster->RunFor(3s);
+  GetHost(4).Pause();
+  Restart(0);
+  for (int step = 0; step < 100; ++step) {
+    cluster->RunFor(10ms);
+    const NodeMetrics metrics = GetHost(0).GetMetrics();
+    ASSERT_GT(metrics.catching_up + metrics.running_lead_coflows + metrics.unrecorded_outcomes, 0U);
+  }
+}
+
+TEST_F(EndedCoflowTest, ForgottenReleaseOfAMovedFlowIsNotReportedAsALoss) {
+  Coflow coflow = Create(0, {.timeout = 5s, .flows = {{0, 2, 1}}});
+  Open(coflow);
+  GetHost(2).Kill();  // The lead remembers the success until this host returns.
+  ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 2, 4})), std::nullopt);
+  ASSERT_EQ(GetError(Send(coflow, {0, 4, 1}, 1000)), std::nullopt);
+  const auto snapshot = GetHost(4).GetFileSystem().TakeSnapshot();
+  ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(100s);
+  GetHost(4).Kill();
+  GetHost(4).GetFileSystem().Restore(snapshot);
+  ASSERT_TRUE(GetHost(4).Start());
+  EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(EndedCoflowTest, MissNamesAMovedFlowThatItsTargetNeverHeardOf) {
+  for (const bool is_cut_off : {true, false}) {
+    Coflow coflow = Create(0, {.timeout = 3s, .flows = {{0, 4, 1}, {1, 4, 1}, {2, 5, 1}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], 1000);
+    cluster->RunFor(200ms);
+    if (is_cut_off) cluster->GetFabric().Partition({0}, PartitionDirection::kOutbound, {4});
+    GetHost(0).Submit(MoveRequest{coflow.spec, 5, 4});
+    cluster->RunFor(10s);
+    cluster->GetFabric().HealPartitions();
+    const Log status = GetHost(0).Submit(StatusRequest{coflow.spec});
+    ASSERT_EQ(GetError(status), std::nullopt);
+    std::vector<FlowId> flow_ids;
+    for (const ExpectedFlow& flow : status->GetLast<StatusUpdate>()->late_flows)
+      flow_ids.push_back(flow.id);
+    EXPECT_THAT(flow_ids, testing::IsSupersetOf({1, 2}));
+    EXPECT_TRUE(is_cut_off || flow_ids.size() == 2);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

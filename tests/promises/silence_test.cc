@@ -28,6 +28,40 @@ TEST_F(SilenceTest, EachOutageOfAReceiverIsAnnounced) {
   }
 }
 
+TEST_F(SilenceTest, OutageUntilTheDeadlineIsAnnouncedOnce) {
+  Coflow coflow = Create(0, {.timeout = 20s, .flows = MakeFanIn(4, 5, 1)});
+  Open(coflow);
+  const Log watch = GetHost(6).Submit(WatchRequest{coflow.spec});
+  DropFrames<DataFrame>(INT_MAX, [](const auto& frame) { return frame.offset > 500'000; });
+  Send(coflow, coflow.flows[0], 1'000'000);
+  cluster->RunFor(1s);
+  GetHost(4).Kill();
+  EXPECT_EQ(std::ranges::count_if(Finish(watch).replies,
+                                  [](const NodeReply& reply) {
+                                    const auto& update = std::get<StatusUpdate>(reply);
+                                    return update.at_risk && update.unreachable_host == 4;
+                                  }),
+            1);
+}
+
+TEST_F(SilenceTest, ReceiverThatGaveUpOnTheLeadRecordsALateMiss) {
+  Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(4, 5, 2)});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 3000);
+  cluster->RunFor(200ms);
+  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {4});
+  cluster->RunFor(5s);
+  DropFrames<StatusFrame>(INT_MAX, [](const auto& frame) { return frame.needs_ack; });
+  cluster->GetFabric().HealPartitions();
+  const Log status = GetHost(4).Submit(StatusRequest{coflow.spec});
+  ASSERT_EQ(GetError(status), std::nullopt);
+  ASSERT_EQ(status->GetLast<StatusUpdate>()->status, Status::kMissed);
+  const Log read = GetHost(4).Submit(ReadRequest{coflow.spec});
+  ASSERT_EQ(GetError(read), std::nullopt);
+  EXPECT_EQ(read->GetLast<FlowData>()->status, Status::kMissed);
+  EXPECT_THAT(read->GetLast<FlowData>()->missing_flows, testing::ElementsAre(1));
+}
+
 TEST_F(SilenceTest, PausedLeadDoesNotCallItselfSilent) {
   CoflowOptions options{.timeout = 2s, .flows = MakeFanIn(0, 1, 1)};
   options.finish_late = true;

@@ -150,6 +150,7 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   if (holding->state == HoldingState::kOpen) return holding;
   if (!spec.recomputable) facts_.ClaimFacts(key, FactKind::kReceiver);
   SetState(holding->state, HoldingState::kOpen);
+  ++holding->open_count;
   holding->was_sealed = false;
   holding->expiry_timer.Stop();
   manifest.StartMonitoring();

@@ -67,6 +67,7 @@ struct Holding {
   bool is_moved = false;                                  // As ReceiverFact::is_moved.
   uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
   bool has_expired_unsealed = false;                      // As in ReceiverFact.
+  uint32_t open_count = 0;                                // Each opening can reorder the manifest.
   Quarantine quarantine = Quarantine::kNone;
   LogSequence legacy_sequence = 0;  // As in ReceiverFact.
   ManifestDigest digest;            // As last recorded. It outlasts `manifest`.

@@ -314,7 +314,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
                      "neither this host nor its witnesses have the manifest of coflow {}", spec.id)
         .value();
   }
-  return CollectFlows(operation, *holding);
+  return CollectFlows(operation, *holding, outcome.IsSuccess());
 }
 
 std::optional<HostId> Readers::FindSource(const ManifestFlow& flow) const {
@@ -346,9 +346,14 @@ Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) 
       .value();
 }
 
-std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& holding) {
+std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& holding,
+                                               bool is_success) {
   const Manifest& manifest = *holding.manifest;
-  const bool is_success = holding.outcome.IsSuccess();
+  if (const CollectionVersion version{holding.state, holding.open_count, is_success};
+      std::exchange(operation.collection_version, version) != version) {
+    operation.next_index = 0;
+    operation.data = {operation.data.status};
+  }
   const bool reads_all = operation.flow_ids.empty();
   const size_t count = reads_all ? manifest.GetFlows().size() : operation.flow_ids.size();
   const size_t end = std::min(count, operation.next_index + 4 * kSliceSize);

@@ -37,6 +37,8 @@ class Readers {
  private:
   enum class Kind : uint8_t { kRead, kReadAnyStatus, kRelease, kSyncedRelease };
   enum class Verification : uint8_t { kNone, kRequested, kRunning };
+  // The holding's state and open_count, and whether the coflow has succeeded.
+  using CollectionVersion = std::tuple<HoldingState, uint32_t, bool>;
   struct Operation {
     Operation(Readers& readers, Kind request_kind, ViewRef coflow_view);
 
@@ -45,6 +47,7 @@ class Readers {
     std::vector<FlowId> flow_ids;  // Empty for all flows.
     size_t next_index = 0;         // In those, or in the manifest.
     FlowData data;
+    CollectionVersion collection_version;  // For which a read's `next_index` and `data` are valid.
     Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
     bool has_searched_outcome = false;
@@ -60,7 +63,7 @@ class Readers {
   std::optional<NodeReply> AdvanceOperation(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRead(Operation& operation);
-  std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
+  std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding, bool is_success);
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;
   // The host that may yet return an absent flow.

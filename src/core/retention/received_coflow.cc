@@ -92,6 +92,7 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     HoldingRef holding =
         inventory.OpenHolding(frame.spec, GetKey(), frame.flow_count, /*is_first_list=*/!holding_);
     if (!holding) return;
+    view_->EndSilence();
     holding_ = std::move(holding);
     holding_->deadline = view_->GetDeadline();
     if (!frame.outcome.moved_receivers.empty())

@@ -206,7 +206,7 @@ void ReceivedCoflow::CloseSlice() {
     }
     // Beyond the fault model, this host can have lost the flows that were moved to it, and its
     // record of the move.
-    if (outcome.IsSuccess())
+    if (outcome.IsSuccess() && holding->was_sealed)
       inventory.RecordAssignment(*holding, view_->GetFlowCount().value_or(0));
     // Flows were moved to this host, which cannot name them.
     if (outcome.IsFailure(spec) &&
@@ -247,7 +247,11 @@ void ReceivedCoflow::ReportLateFlows() {
     return;
   }
   std::ranges::sort(missing_flows_);
-  layers_.transmitter.Post(lead, ReportFrame{GetKey(), {.late_flows = missing_flows_}});
+  layers_.transmitter.Post(
+      lead, ReportFrame{GetKey(),
+                        {.late_flows = missing_flows_,
+                         .assigned_flow_count =
+                             std::min(view_->host_state.assigned_flow_count, listed_count_)}});
 }
 
 }  // namespace coflow

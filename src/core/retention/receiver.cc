@@ -64,29 +64,33 @@ void Receiver::RefuseReleasedCoflow(const Holding& holding) {
 void Receiver::UpdateReleasedView(CoflowKey key) {
   const Holding* holding = layers_.inventory.FindHolding(key);
   if (holding == nullptr || holding->state != HoldingState::kReleased || !holding->was_sealed ||
-      !holding->spec.finish_late || !CanResume(holding->spec) || holding->is_moved ||
-      holding->outcome.is_lead_lost || holding->outcome.IsFinal(holding->spec)) {
+      !holding->spec.finish_late || holding->is_moved || holding->outcome.is_lead_lost ||
+      holding->outcome.IsFinal(holding->spec)) {
     released_views_.erase(key);
     return;
   }
   const auto [entry, is_new] = released_views_.try_emplace(key);
   if (!is_new) return;
   entry->second = layers_.follower.GetView(holding->spec, key, holding->outcome.GetStatuses());
-  layers_.facts.WaitUntilCommitted(kLazyDelay, [reference = std::weak_ptr(entry->second),
-                                                flow_count = holding->digest.flow_count] {
+  const auto report = [reference = std::weak_ptr(entry->second),
+                       flow_count = holding->digest.flow_count] {
     if (const ViewRef view = reference.lock()) {
       view->host_state.synced_flow_count = flow_count;
       view->QueryLead();
     }
-  });
+  };
+  holding->spec.recomputable ? report() : layers_.facts.WaitUntilCommitted(kLazyDelay, report);
 }
 
 // A closed holding has no view, but can still lack the final outcome.
 void Receiver::HandleStatus(HostId peer, const StatusFrame& frame) {
   const Holding* holding = FindClosedHolding(frame.key);
   if (holding != nullptr && peer == holding->spec.lead &&
-      holding->state == HoldingState::kReleased && frame.outcome.IsFinal(holding->spec)) {
+      holding->state >= HoldingState::kExpiring && frame.outcome.IsFinal(holding->spec)) {
     Inventory& inventory = layers_.inventory;
+    // Flows can have been moved to this host after it closed the holding.
+    if (holding->outcome.is_unknown && frame.outcome.IsFailure(holding->spec))
+      inventory.RecordAssignment(*inventory.FindHolding(frame.key), frame.flow_count.value_or(0));
     inventory.RecordOutcome(*inventory.FindHolding(frame.key), frame.outcome.GetStatuses());
   }
 }

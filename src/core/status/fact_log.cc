@@ -29,6 +29,7 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
       hedge_timer_(services.timers, [this] { HedgeCommit(); }) {}
 
 void FactLog::Start() {
+  restored_epoch_ = table_.GetBallot().epoch;
   group_.Start();
   if (group_.GetWitnessSet().version != FactVersion{}) ClaimForeignFacts();
 }
@@ -248,7 +249,11 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
 }
 
 FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& source) const {
-  FactVersion version = table_.GetWatermark();
+  // Every history that release 0.5.0 starts has the id 0, so an outdated disk's watermark can be of
+  // another one. A replica of a later incarnation has all the erasures that count.
+  const uint64_t source_epoch = source.response.watermark.epoch;
+  const bool is_outdated = GetHistoryId(source_epoch) == 0 && source_epoch > restored_epoch_;
+  FactVersion version = is_outdated ? FactVersion{} : table_.GetWatermark();
   for (const WitnessLink& link : group_.GetLinks()) {
     const auto unmerged = link.differences.find(id);
     const bool has_fact = unmerged != link.differences.end() && unmerged->second.value;

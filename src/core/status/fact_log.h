@@ -158,6 +158,7 @@ class FactLog final : private WitnessGroup::Delegate {
   std::vector<HostId> empty_witnesses_;     // At the end of the merge.
   std::vector<HostId> unfilled_witnesses_;  // At the last CheckClocks.
   bool is_draining_ = false;
+  uint64_t restored_epoch_ = 0;  // Of the ballot on the disk at the start.
   uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;
   LogSequence rewritten_log_sequence_ = 0;

@@ -150,6 +150,13 @@ void CoflowView::MergeRelayedOutcome(const Outcome& outcome) {
   if (has_lead_restarted) QueryLead();
 }
 
+void CoflowView::EndSilence() {
+  heard_time_ = follower_.services_.now;
+  if (state_ != ViewState::kLeadSilent) return;
+  SetState(state_, ViewState::kQuerying);
+  CheckSilence();
+}
+
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   follower_.changed_keys_.push_back(key);
   // The count only grows, until the flows are moved away.
@@ -171,8 +178,7 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
       is_decisive && query_time >= first_query_time_ && query_time <= last_query_time_;
   if (is_decisive) {
     unreachable_receiver_ = frame.unreachable_receiver;
-    heard_time_ = follower_.services_.now;
-    if (state_ == ViewState::kLeadSilent) SetState(state_, ViewState::kQuerying);
+    EndSilence();
   }
   if (is_response) response_time_ = std::max(response_time_, query_time);
   if (frame.time_since_end && !outcome_.HasEnded()) {

@@ -52,6 +52,8 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   // Call one of these after changing `host_state`. The first requests a response. With the second,
   // the outcome normally serves as one. The third sends nothing unless `delay` passes.
   void QueryLead();
+  // The lead has shown that it can decide.
+  void EndSilence();
   void ReportLazily();
   void QueryLeadAfter(Duration delay);
   // A relayed success lacks the flow count, so this queries the lead until it sends its own

@@ -468,8 +468,9 @@ size_t Lead::CountUnwrittenAcknowledgements() const {
 
 size_t Lead::CountUncommittedCoflows() const {
   return std::ranges::count_if(running_keys_, [&](CoflowKey key) {
-    const LeadState state = coflows_.at(key).GetState();
-    return state == LeadState::kResuming || state == LeadState::kCommitting;
+    const LedCoflow& coflow = coflows_.at(key);
+    const LeadState state = coflow.GetState();
+    return (state < LeadState::kRunning && coflow.WasOpened()) || state == LeadState::kCommitting;
   });
 }
 

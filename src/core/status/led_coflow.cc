@@ -100,7 +100,13 @@ Result<> LedCoflow::Open(FlowList list, std::vector<ExpectedFlow> unwritten_flow
                      spec_.id);
   }
   if (!is_new && (decided_.IsSuccess() || !list_.receivers.empty())) return {};
-  const bool is_refused = is_new && refusal && !decided_.HasEnded();
+  if (is_new && announced_.is_unknown) {
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "lead {} cannot open coflow {} because it has restarted since CreateSpec; "
+                     "create a new spec",
+                     spec_.lead, spec_.id);
+  }
+  const bool is_refused = is_new && refusal && !decided_.IsFinal(spec_);
   if (is_new && IsCurrentLead(services, spec_)) {
     ++services.metrics.coflows_opened;
     opened_after_ = services.now - (deadline_ - spec_.timeout);
@@ -328,7 +334,9 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
       unready_count_ -= int{IsReady(peer)} - int{was_ready};
       unsynced_count_ -= int{IsSynced(peer)} - int{was_synced};
     }
-  } else if (state.late_flows && !announced_.IsSuccess()) {
+  } else if (state.late_flows && !announced_.IsSuccess() &&
+             (std::ranges::count(moves_, peer, &ReceiverMove::to) == 0 ||
+              state.assigned_flow_count == list_.GetFlows(peer).size())) {
     participants_[peer].late_flows = state.late_flows;
   }
   if (state.late_stage && list_.receivers.contains(peer))

@@ -120,7 +120,8 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
   const std::optional<StatusUpdate>& last = watcher.last_update;
   const bool is_final = outcome.IsFinal(view.spec);
   if (!is_final && last && last->status == outcome.GetStatus() &&
-      (outcome.HasEnded() || last->deadline == view.GetSafeDeadline()) &&
+      (outcome.HasEnded() || view.GetUnreachableReceiver() ||
+       last->deadline == view.GetSafeDeadline()) &&
       last->unreachable_host == view.GetUnreachableReceiver().value_or(kUnknownHost)) {
     return false;
   }
