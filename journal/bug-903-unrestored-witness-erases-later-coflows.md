@@ -22,5 +22,6 @@ start, or in those excepted cases.
 **Cost.** The facts that only the third witness has are overwritten, except for its releases. That already happened if no election lay
 between the backup and the restore.
 
-**Tests.** `LostCommitTest.WitnessThatMissedARestoreErasesNoLaterCoflow` and `operations/unrestored_witness_erases_later_coflows`. Both
+**Tests.** `operations/host_that_missed_restore_erases_flows`, from the independent, model-run test of the operator's tools, which found it too.
+Also `LostCommitTest.WitnessThatMissedARestoreErasesNoLaterCoflow` and `operations/unrestored_witness_erases_later_coflows`. Both
 failed without the fix.

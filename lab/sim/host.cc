@@ -221,6 +221,18 @@ void SimulatedHost::SetMembership(std::shared_ptr<const Membership> membership) 
   Wake();
 }
 
+void SimulatedHost::SwapMachine() {
+  if (!other_machine_) other_machine_ = std::make_unique<Machine>();
+  StopClient();
+  std::swap(boot_id_, other_machine_->boot_id);
+  std::swap(next_sequences_, other_machine_->next_sequences);
+  std::swap(file_system_, other_machine_->file_system);
+  std::swap(store_, other_machine_->store);
+  std::swap(node_, other_machine_->node);
+  StartClient();
+  Wake();
+}
+
 void SimulatedHost::Resume() {
   is_paused_ = false;
   Wake();

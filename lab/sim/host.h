@@ -56,6 +56,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Result<> Start();
   void Pause() { is_paused_ = true; }
   void Resume();
+  // Exchanges the daemon and its disk with those of a second machine that has this host's id, and
+  // at first an empty disk and no daemon. The other machine is paused, and loses its datagrams.
+  void SwapMachine();
   // As `coflow drain` and `coflow undrain`. No effect unless the daemon runs.
   void SetDraining(bool is_draining);
   // As `coflow metrics` does first.
@@ -159,6 +162,14 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   DiskModel disk_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Node> node_;
+  struct Machine {
+    BootId boot_id = 1;
+    absl::flat_hash_map<HostId, uint32_t> next_sequences;
+    std::shared_ptr<MemoryFileSystem> file_system = std::make_shared<MemoryFileSystem>();
+    std::unique_ptr<Store> store;
+    std::unique_ptr<Node> node;
+  };
+  std::unique_ptr<Machine> other_machine_;  // See SwapMachine.
 
   ClientId client_id_ = 0;
   Alarm client_alarm_;

@@ -201,6 +201,8 @@ struct WitnessStateFrame {
   // This host's removed_host_ids has listed the owner for copy_retention, and no receiver lacks a
   // success of this replica.
   bool may_erase_facts = false;
+  // The highest epoch of a fact of this replica, if that is above the watermark's; otherwise 0.
+  uint64_t fact_epoch = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -208,7 +210,9 @@ struct WitnessStateFrame {
                    has_had_facts, may_erase_facts);
     codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock,
           known_owners);
-    witnesses.lineage.SerializeIfSet(codec);
+    if (!Codec::kIsDecoder && fact_epoch == 0) return witnesses.lineage.SerializeIfSet(codec);
+    SerializeTrailingFields(codec, witnesses.lineage);
+    SerializeTrailingFields(codec, fact_epoch);
   }
 };
 

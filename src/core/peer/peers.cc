@@ -305,6 +305,7 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   entry.previous_boot_id = std::exchange(entry.boot_id, origin.boot_id);
   entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
   entry.last_datagram_time = services_.now;
+  entry.has_returned = has_returned;
   entry.has_shut_down = false;
   if (entry.previous_boot_id != 0) {
     const HandshakeOptions& options = services_.options.handshake;

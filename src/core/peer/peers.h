@@ -70,6 +70,11 @@ class Peers final : private HandshakePacer::Delegate {
     const auto found = peers_.find(peer);
     return found != peers_.end() && found->second.previous_boot_id == boot_id;
   }
+  // Whether the current incarnation of `peer` had been replaced, by one that may still run.
+  [[nodiscard]] bool HasReturned(HostId peer) const {
+    const auto found = peers_.find(peer);
+    return found != peers_.end() && found->second.has_returned;
+  }
   // True from the ShutdownFrame of `peer` until its next incarnation is verified.
   [[nodiscard]] bool HasShutDown(HostId peer) const {
     const auto found = peers_.find(peer);
@@ -140,6 +145,7 @@ class Peers final : private HandshakePacer::Delegate {
     uint8_t unanswered_ping_count = 0;
     HandshakeState state = HandshakeState::kUnverified;
     bool has_answered_other_incarnation = false;
+    bool has_returned = false;       // See HasReturned.
     bool has_other_address = false;  // See PongFrame.
   };
 

@@ -37,6 +37,7 @@ void FactTable::ReplaceEntry(const FactId& id, Entry& entry, Entry replacement) 
   if (entry.log_sequence != 0)
     log_.GetStore().MarkReplaced(GetFactGroup(record_.owner, id), entry.log_sequence);
   entry = std::move(replacement);
+  fact_epoch_ = std::max(fact_epoch_, entry.version.epoch);
 }
 
 // The facts of one coflow depend on each other, so they are discarded together. Under the
@@ -187,6 +188,7 @@ void FactTable::ResetWatermark() {
 void FactTable::ReplaceHistory(const WitnessSet& witnesses) {
   watermark_timer_.Stop();
   record_.watermark = watermark_ = {};
+  fact_epoch_ = 0;
   record_.ballot = {};
   record_.witnesses = witnesses;
   AppendReplicaRecord();

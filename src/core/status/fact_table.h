@@ -59,6 +59,8 @@ class FactTable {
   // no newer, and this one lacks it, the owner has erased it. That makes tombstones unnecessary,
   // however old the other replica's disk is.
   [[nodiscard]] FactVersion GetWatermark() const { return watermark_; }
+  // The highest epoch of any fact since the start or ReplaceHistory.
+  [[nodiscard]] uint64_t GetFactEpoch() const { return fact_epoch_; }
   // The log gets the watermark some seconds later.
   void AdvanceWatermark(FactVersion watermark);
   // Appends a record with `watermark` now. The changes up to it must be durable.
@@ -89,6 +91,7 @@ class FactTable {
   Map facts_;
   std::optional<Error> read_error_;  // Of a Restore, whose entry has no value.
   FactVersion watermark_;
+  uint64_t fact_epoch_ = 0;
   ReplicaRecord record_;  // The last one in the log.
   GroupKind record_kind_ = GroupKind::kReplica;
   size_t record_count_ = 0;  // In the group of that kind.

@@ -329,6 +329,7 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
     std::tie(participant.revocation_count, participant.synced_flow_count) =
         std::max(std::pair{participant.revocation_count, participant.synced_flow_count},
                  std::pair{state.revocation_count, state.synced_flow_count});
+    if (participant.is_superseded) participant.synced_flow_count = 0;
     is_egress_ready_ |= peer == spec_.lead && state.is_egress_ready;
     if (state_ == LeadState::kRunning && list_.receivers.contains(peer)) {
       unready_count_ -= int{IsReady(peer)} - int{was_ready};
@@ -375,6 +376,8 @@ void LedCoflow::HandleRestart(HostId peer) {
   if (list_.receivers.contains(peer) && IsSynced(peer)) ++unsynced_count_;
   found->second.synced_flow_count = found->second.revocation_count = 0;
   found->second.query_time.reset();
+  // The other daemon may still replace the manifest, so only a later incarnation can report one.
+  found->second.is_superseded = lead_.peers_.HasReturned(peer);
   SendList(peer, 0);
 }
 

@@ -97,7 +97,8 @@ class LedCoflow {
     uint32_t revocation_count = 0;
     uint32_t assigned_flow_count = 0;
     bool is_watching = false;
-    bool is_ready = false;  // Its ingress port agrees to admission.
+    bool is_superseded = false;  // Another daemon with its id has had the list since.
+    bool is_ready = false;       // Its ingress port agrees to admission.
     std::optional<std::vector<FlowId>> late_flows;
     std::optional<FlowStage> late_stage;
   };

@@ -119,6 +119,8 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();
   frame.watermark = replica->table.GetWatermark();
+  if (const uint64_t epoch = replica->table.GetFactEpoch(); epoch > frame.watermark.epoch)
+    frame.fact_epoch = epoch;
   frame.has_had_facts = NeedsHeartbeats(replica->table, frame.witnesses);
   if (replica->session.request_id == request.request_id) frame.session = replica->session.id;
   return frame;

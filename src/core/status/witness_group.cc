@@ -681,6 +681,9 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
   }
   if (HandleOtherHistory(peer, frame, is_search)) return;
   if (ResignIfNotNew(frame.witnesses) || ResignIfSuperseded(frame.watermark)) return;
+  // A daemon commits before its first watermark. The scan would find that only after the election,
+  // when this one already overwrites the replicas.
+  if (ResignIfSuperseded({frame.fact_epoch, 0})) return;
   AdoptSet(frame.witnesses);
   if (frame.has_other_coordinator && !IsOwner()) return Resign();
   if (is_search) return HandleSearchResponse(peer, frame);
