@@ -33,6 +33,7 @@ TEST_F(ReadDuringRepairTest, SuccessDuringTheWaitLeavesNoFlowMissing) {
   GetHost(4).Kill();
   ASSERT_EQ(GetError(Send(coflow, coflow.flows[2], 30'000)), std::nullopt);
   // Flow 0 is lost, and flow 1 returns only after the success.
+  GetHost(2).LosePower();
   Restart(2, /*wipe_disk=*/true);
   bool is_status_dropped = true;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
