@@ -12,7 +12,7 @@ Severity: lost data
 **Cause.** Since the fix of [K31](bug-031-unreadable-fact.md), `FactTable::Restore` reads a fact once, and `DiscardUnreadableFacts` drops the
 coflow's statuses and manifests from the log at once, before any other replica is known to have them. K46 was the same for copies.
 
-**Fix.** `LoadPayload` makes four attempts. A fact that fails all of them counts as damage of that disk.
+**Fix.** `LoadPayload` makes four attempts. For a fact that fails all of them, see K982.
 
 **Cost.** None.
 

@@ -41,6 +41,7 @@ class LogAndBlobStore final : public DiskStore {
       replay_sequence_ = record->GetSequence();
       visitor(record->GetGroup(), record->GetEntry().record,
               record->HasPayload() ? record : nullptr);
+      if (!marked_failure_) marked_failure_ = record->GetIoError();
     }
   }
 

@@ -21,7 +21,8 @@ struct BlockCache {
 
 // `device_position` is the first byte that the caller needs, if that must come from the device.
 Result<Bytes> LoadBlock(const PayloadLocation& location, uint64_t offset, uint64_t size,
-                        std::optional<uint64_t> device_position, FileRef& file) {
+                        std::optional<uint64_t> device_position, FileRef& file,
+                        std::atomic<bool>& has_io_error) {
   thread_local BlockCache cache;
   const uint64_t unread_position = cache.unread_position;
   cache.unread_position = device_position ? *device_position + 1 : kBlockBytes;
@@ -30,6 +31,7 @@ Result<Bytes> LoadBlock(const PayloadLocation& location, uint64_t offset, uint64
     return Bytes(cache.bytes);
   }
   cache.file.reset();
+  has_io_error = true;
   if (!file) {
     const Result<FileRef> opened =
         (device_position ? location.file->OpenUncached() : location.file->Open())
@@ -43,6 +45,7 @@ Result<Bytes> LoadBlock(const PayloadLocation& location, uint64_t offset, uint64
   }
   const auto status = ReadBlock(*file, location.block_seed, offset, size, cache.bytes);
   COFLOW_STORE_TRY(status);
+  has_io_error = false;
   if (*status == BlockStatus::kCorrupt) {
     return MakeCorruptionError(location.file->GetPath(), offset, "payload checksum mismatch");
   }
@@ -84,9 +87,9 @@ Result<> LogRecord::ReadRange(uint64_t offset, MutableBytes destination,
   while (!destination.empty()) {
     const uint64_t block_begin = offset - offset % kBlockBytes;
     const uint64_t block_size = std::min(kBlockBytes, payload_size_ - block_begin);
-    const Result<Bytes> block =
-        LoadBlock(location, location.offset + ComputeStoredSize(block_begin), block_size,
-                  bypasses_caches ? std::optional(offset - block_begin) : std::nullopt, file);
+    const Result<Bytes> block = LoadBlock(
+        location, location.offset + ComputeStoredSize(block_begin), block_size,
+        bypasses_caches ? std::optional(offset - block_begin) : std::nullopt, file, has_io_error_);
     COFLOW_STORE_TRY(block);
     const uint64_t count = std::min(destination.size(), block_begin + block_size - offset);
     std::copy_n(block->data() + (offset - block_begin), count, destination.data());
@@ -94,6 +97,15 @@ Result<> LogRecord::ReadRange(uint64_t offset, MutableBytes destination,
     destination = destination.subspan(count);
   }
   return {};
+}
+
+std::optional<Error> LogRecord::GetIoError() const {
+  if (!has_io_error_) return std::nullopt;
+  return MakeError(ErrorCode::kUnavailable,
+                   "cannot read the payload at offset {} of {}; if the next start fails too, check "
+                   "the disk and move the data directory aside",
+                   location_.offset, location_.file->GetPath())
+      .value();
 }
 
 PayloadRef LogRecord::FindCachedCopy() const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <list>
 
 #include "store/log_format.h"
@@ -38,6 +39,9 @@ class LogRecord final : public Payload {
   // Approximate.
   [[nodiscard]] uint64_t GetStoredSize() const;
   [[nodiscard]] const PayloadRef& GetSource() const { return source_; }
+  // If the last read from the file did not obtain the stored bytes, which may thus be intact. No
+  // other thread may be reading.
+  [[nodiscard]] std::optional<Error> GetIoError() const;
   void SetLocation(PayloadLocation location);
   void ReleaseSource();
 
@@ -50,6 +54,7 @@ class LogRecord final : public Payload {
   LogSequence sequence_;
   uint64_t payload_size_;
   bool has_payload_;
+  mutable std::atomic<bool> has_io_error_ = false;
   absl::InlinedVector<std::byte, 48> bytes_;
 
   mutable std::mutex mutex_;  // Guards changes of the next two, which only the owner makes.

@@ -25,6 +25,20 @@ TEST_F(DiskFailureTest, RepeatedWriteErrorsAreAFailureUntilAWriteSucceeds) {
   EXPECT_FALSE(store->GetDiskFailure());
 }
 
+TEST_F(DiskFailureTest, ReadErrorDuringTheReplayFailsThatStartOnly) {
+  Append(1, "record ", "payload");
+  ASSERT_TRUE(Sync());
+  ASSERT_EQ(Restart(), "");
+  const std::vector<FileInfo> files = disk->ListFiles().value();
+  for (const FileInfo& file : files) ASSERT_TRUE(disk->Rename(file.name, file.name + ".hidden"));
+  EXPECT_EQ(ReplayContents(*store), (Contents{{1, {"record unreadable"}}}));
+  EXPECT_TRUE(store->GetDiskFailure());
+  for (const FileInfo& file : files) ASSERT_TRUE(disk->Rename(file.name + ".hidden", file.name));
+  ASSERT_EQ(Restart(), "");
+  EXPECT_EQ(ReplayContents(*store), (Contents{{1, {"record payload"}}}));
+  EXPECT_FALSE(store->GetDiskFailure());
+}
+
 TEST_F(DiskFailureTest, FullDiskIsNoFailure) {
   disk->SetCapacity(disk->GetUsedBytes());
   Append(1, "", MakeText(500'000, 1));
