@@ -108,6 +108,10 @@ enum class Quarantine : uint8_t {
   kAbsent,         // A later directory lacked the flows, and may be from after their release.
 };
 
+// The ReceiverFact::legacy_sequence of a coflow that its lead has resumed, and that no converted
+// log has had. Release 0.3.0 may have opened it, and can then complete it again after a rollback.
+inline constexpr uint64_t kSequenceAfterConvertedLogs = UINT64_MAX;
+
 // FactKind::kReceiver, index 0. The later indexes are the manifest: the attempts that the receiver
 // stored, each index as a std::vector<ManifestEntry>.
 struct ReceiverFact {

@@ -424,5 +424,41 @@ TEST_F(ConversionTest, OwnDirectoryReplacesTheFlowsOfAnotherHost) {
   EXPECT_TRUE(IsReadable(first));
 }
 
+TEST_F(ConversionTest, ResumedCoflowThatALaterLogLacksMayHaveBeenReleased) {
+  for (const bool is_in_converted_log : {false, true}) {
+    SCOPED_TRACE(is_in_converted_log);
+    SetUp();
+    RunAllHosts(0s);
+    first = Create(4, {.timeout = 300s, .flows = first.flows});
+    Open(first);
+    cluster->RunFor(1s);
+    Restart(4);
+    LegacyLog log = MakeReceiverLog({second});
+    const LegacyLog records = MakeReceiverLog({first});
+    if (is_in_converted_log) log.push_back(records.front());
+    LegacyLog converted_log = log;
+    if (is_in_converted_log) converted_log.insert(converted_log.end(), 20, records.front());
+    InstallLog(0, converted_log);
+    RunAllHosts(5s);
+    for (const ExpectedFlow& flow : first.flows) Send(first, flow, kFlowBytes);
+    ASSERT_TRUE(IsReadable(first));
+    const Coflow later = Launch(4, {.timeout = 300s, .flows = first.flows}, kFlowBytes);
+    cluster->RunFor(5s);
+    InstallLog(0, log);
+    RunAllHosts(5s);
+    EXPECT_TRUE(IsReadable(first));
+
+    log.insert(log.end(), records.begin(), records.end());
+    log.push_back({records.front().group});
+    InstallLog(0, log);
+    RunAllHosts(5s);
+    EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
+    EXPECT_TRUE(IsReadable(later));
+    GetHost(0).SetUnreleasedConfirmed(true);
+    Restart(0);
+    EXPECT_TRUE(IsReadable(first));
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -34,6 +34,9 @@ void Migration::Restore(CoflowKey key, const legacy::InboundRecord& record) {
   Coflow& coflow = GetCoflow(key);
   if (!coflow.inbound) coflow.first_inbound_sequence = log_.GetStore().GetReplaySequence();
   coflow.inbound = record;
+  // An unsealed holding is not converted, and writes its first fact itself.
+  if (Holding* holding = inventory_.FindHolding(key))
+    holding->legacy_sequence = coflow.first_inbound_sequence;
   owner_check_.AddCoflow(key, record.manifest);
 }
 
@@ -108,7 +111,7 @@ void Migration::WriteFacts(bool is_first_merge) {
       if (entry && !record.Contains(*entry)) keys.push_back(*entry);
     }
   }
-  if (upgrade_) QuarantineAbsentCoflows(upgrade_->last_sequence);
+  if (upgrade_) QuarantineAbsentCoflows(record, upgrade_->last_sequence);
   const bool is_new_log = record.GetLogs().empty() || (upgrade_ && !has_caught_up_);
   if (!keys.empty() || (is_record_complete && is_new_log))
     record.AddKeys(keys, is_record_complete ? DescribeLog() : ConvertedLog{});
@@ -234,14 +237,19 @@ std::optional<CoflowKey> Migration::MergeTombstone(CoflowKey key,
   return is_release ? std::optional(key) : std::nullopt;
 }
 
-void Migration::QuarantineAbsentCoflows(LogSequence last_sequence) {
+void Migration::QuarantineAbsentCoflows(const ConversionRecord& record, LogSequence last_sequence) {
+  const bool exceeds_converted_logs = std::ranges::all_of(
+      record.GetLogs(), [&](const ConvertedLog& log) { return log.last_sequence < last_sequence; });
   for (std::optional<CoflowKey> cursor = kConversionKey + 1; cursor;) {
     const std::optional<CoflowKey> key = facts_.TakeNextKey(cursor);
     if (!key || inventory_.FindHolding(*key) != nullptr) continue;
     auto fact = facts_.ReadFact<ReceiverFact>({*key, FactKind::kReceiver, 0});
     if (!fact || fact->is_released || fact->quarantine > Quarantine::kMayBeReleased) continue;
     const LogSequence sequence = fact->GetLegacySequence();
-    if (sequence == 0 || sequence > last_sequence) continue;
+    const bool may_have_had_coflow = sequence == kSequenceAfterConvertedLogs
+                                         ? exceeds_converted_logs
+                                         : sequence > 0 && sequence <= last_sequence;
+    if (!may_have_had_coflow) continue;
     fact->quarantine = Quarantine::kAbsent;
     WriteReceiverFact(*key, *fact);
   }

@@ -66,8 +66,9 @@ class Migration {
                                           bool is_new);
   [[nodiscard]] ReceiverFact MakeReceiverFact(const legacy::InboundRecord& record,
                                               const Coflow& coflow, const Manifest& manifest) const;
-  // Quarantines the converted flows that this log lacks, unless it ends before their coflow.
-  void QuarantineAbsentCoflows(LogSequence last_sequence);
+  // Quarantines the flows of converted or resumed coflows that this log lacks, unless it ends
+  // before their coflow.
+  void QuarantineAbsentCoflows(const ConversionRecord& record, LogSequence last_sequence);
   void WriteReceiverFact(CoflowKey key, const ReceiverFact& fact);
 
   NodeServices& services_;
