@@ -130,5 +130,28 @@ TEST_F(DamagedCopyTest, RestartPrefersTheReplacementOfADamagedBatchedCopy) {
   ExpectFlowsAfterDiskLoss(kReceiverHost);
 }
 
+TEST_F(DamagedCopyTest, FlowThatIsDamagedBeforeItsFirstCopyIsSentAgain) {
+  for (const HostId sender : {kReceiverHost, kHolderHost}) {
+    SCOPED_TRACE(sender);
+    Start({.host_count = 8});
+    cluster->RunFor(1s);
+    MemoryFileSystem& holder_disk = GetHost(kHolderHost).GetFileSystem();
+    holder_disk.SetCapacity(holder_disk.GetUsedBytes() + kBlobBytes / 4);
+    DropFrames<CopyOfferFrame>(INT_MAX);
+    flow_size = kBlobBytes;
+    stored = Launch(kLeadHost,
+                    {.timeout = 200s, .flows = {{0, kReceiverHost, sender}, {1, kReceiverHost, 5}}},
+                    flow_size);
+    cluster->RunFor(1s);
+    ASSERT_TRUE(GetHost(kReceiverHost).GetFileSystem().CorruptByte(FindBlobName(kReceiverHost), 0));
+    dropped_count = 0;
+    DropFrames<GrantFrame>(5, &GrantFrame::RequestsAnnouncement);
+    ExpectOnTime(stored);
+    EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().stored_bytes, 2 * kBlobBytes);
+    EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 2);
+    ExpectFlowsAfterDiskLoss(kReceiverHost);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -136,7 +136,7 @@ void Manifest::WritePart(size_t part_index) {
   facts_.WriteFact({key_, FactKind::kReceiver, static_cast<uint32_t>(part_index + 1)}, entries);
 }
 
-void Manifest::RemoveAbsentFlows() {
+void Manifest::ResetParts() {
   part_ends_.clear();
   changed_parts_.clear();
   if (CountFlows(FlowState::kReleased) > 0) {
@@ -146,6 +146,10 @@ void Manifest::RemoveAbsentFlows() {
     for (size_t index = 0; index < positions_.size(); ++index)
       positions_[flows_[index].attempt.flow_id] = index;
   }
+}
+
+void Manifest::RemoveAbsentFlows() {
+  ResetParts();
   for (size_t index = flows_.size(); CountAbsentFlows() > 0;) {
     const ManifestFlow& flow = flows_[--index];
     if (flow.state != FlowState::kStored) RemoveFlow(flow.attempt.flow_id);

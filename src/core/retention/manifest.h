@@ -59,7 +59,7 @@ class Manifest {
   void Reserve(size_t flow_count);
   // The flow's id must be new.
   void AddFlow(const ManifestFlow& flow);
-  // Only before any part is written. It disturbs the order.
+  // Only before any part is written, or after ResetParts. It disturbs the order.
   void RemoveFlow(FlowId flow_id);
   // Valid until a flow is added or removed.
   [[nodiscard]] const ManifestFlow* FindFlow(FlowId flow_id) const;
@@ -84,7 +84,8 @@ class Manifest {
   bool WriteParts(bool includes_last_part);
   // WriteParts then starts from the first flow. The released flows come first, in their order, so
   // each of them is in some written part at every step of that.
-  void RemoveAbsentFlows();
+  void ResetParts();
+  void RemoveAbsentFlows();  // Calls ResetParts.
   // Fills an empty manifest with the released flows of all written parts, whatever their digest,
   // and then with the other flows of `stored`.
   void ReadReleasedFlows(const Manifest& stored);

@@ -83,6 +83,11 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
   Flow* flow = FindFlow(attempt.flow_id);
   if (flow == nullptr) return HandleUnlistedOffer(peer, frame);
   if (flow->state != InboundFlowState::kStored && !IsStoring()) return;
+  if (flow->state == InboundFlowState::kStored && HasReplaceableFlows() &&
+      holding_->manifest->FindFlow(flow->id)->state == FlowState::kLost) {
+    layers_.repairer.RemoveLostFlow(*holding_, flow->id);
+    ExpectFlow(*flow);
+  }
   if (!ChooseSender(*flow, peer, frame)) {
     HoldOffer(peer, frame);
     return SendReceipt(peer, attempt.flow_id, attempt.checksum,
@@ -163,6 +168,10 @@ void ReceivedCoflow::StartAttempt(Flow& flow, const OfferFrame& frame) {
 
 void ReceivedCoflow::AbandonAttempt(Flow& flow) {
   layers_.inventory.RefundBytes(*holding_, flow.sink->GetSize());
+  ExpectFlow(flow);
+}
+
+void ReceivedCoflow::ExpectFlow(Flow& flow) {
   SetState(flow.state, InboundFlowState::kExpected);
   SetUnannouncedCount(++expected_count_);
   flow.needs_ack = false;
@@ -233,13 +242,7 @@ void ReceivedCoflow::HandleWithdraw(HostId peer, FlowId flow_id) {
   }
   flow->sink->Detach();
   // The sender may have got the flow again since it sent the frame.
-  Transmitter& transmitter = layers_.transmitter;
-  transmitter.Post(peer, GrantFrame{GetKey(), flow_id});
-  const auto& offers = waiting_offers_.GetOffers();
-  for (auto offer = offers.lower_bound({flow_id, 0});
-       offer != offers.end() && offer->first.first == flow_id; ++offer) {
-    transmitter.Post(offer->first.second, GrantFrame{GetKey(), flow_id});
-  }
+  RequestOffers(*flow);
 }
 
 }  // namespace coflow

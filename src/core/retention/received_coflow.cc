@@ -211,6 +211,8 @@ void ReceivedCoflow::HandleChange() {
     demotion_time_ = services_.now;
     SetTimeout(relay_time_, services_.now);
   }
+  if (HasReplaceableFlows() && lost_flow_request_time_ == kNever)
+    SetTimeout(lost_flow_request_time_, services_.now);
   SealIfComplete();
   if (state_ == ReceiveState::kSynced && holding_->manifest->CountAbsentFlows() > 0) {
     SetState(state_, ReceiveState::kRepairing);
@@ -273,9 +275,11 @@ void ReceivedCoflow::HandleTimeout() {
   if (take_if_due(relay_time_)) RelayDemotion();
   if (take_if_due(ack_time_)) SendAcks();
   if (take_if_due(offer_request_time_)) RequestOverdueOffers();
+  if (take_if_due(lost_flow_request_time_)) RequestLostFlows();
   TakeWaitingOffers();
   SealIfComplete();
-  timer_.SetIfEarlier(std::min({relay_time_, ack_time_, offer_request_time_, expiry_}));
+  timer_.SetIfEarlier(
+      std::min({relay_time_, ack_time_, offer_request_time_, lost_flow_request_time_, expiry_}));
 }
 
 void ReceivedCoflow::Describe(CoflowListing& listing) const {

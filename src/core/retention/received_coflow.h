@@ -60,7 +60,7 @@ constexpr bool IsValidTransition(ReceiveState from, ReceiveState to) {
 enum class InboundFlowState : uint8_t { kExpected, kTransferring, kStored };
 
 constexpr bool IsValidTransition(InboundFlowState from, InboundFlowState to) {
-  return from != InboundFlowState::kStored && from != to;
+  return from == InboundFlowState::kStored ? to == InboundFlowState::kExpected : from != to;
 }
 
 class ReceivedCoflow final : public InboundGroup {
@@ -117,6 +117,13 @@ class ReceivedCoflow final : public InboundGroup {
   [[nodiscard]] bool IsStoring() const {
     return state_ < ReceiveState::kClosing && holding_ && holding_->state == HoldingState::kOpen;
   }
+  // Whether flows are lost that new attempts may replace. No report depends on an open manifest,
+  // but while the lead is silent, a Read can.
+  [[nodiscard]] bool HasReplaceableFlows() const {
+    return state_ == ReceiveState::kReceiving && IsStoring() &&
+           holding_->manifest->CountFlows(FlowState::kLost) > 0 &&
+           view_->GetState() < ViewState::kLeadSilent;
+  }
   Flow* FindFlow(FlowId flow_id);
   void SetSpec(const CoflowSpec& spec);
   // Flows were moved to this host, so it no longer reports its manifest as complete.
@@ -136,6 +143,7 @@ class ReceivedCoflow final : public InboundGroup {
   bool ChooseSender(Flow& flow, HostId peer, const OfferFrame& frame);
   void StartAttempt(Flow& flow, const OfferFrame& frame);
   void AbandonAttempt(Flow& flow);
+  void ExpectFlow(Flow& flow);
   [[nodiscard]] bool HasSender(const Flow& flow) const;
   void StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes, PayloadRef payload);
   void SealIfComplete();
@@ -150,6 +158,9 @@ class ReceivedCoflow final : public InboundGroup {
   void AcknowledgeOffer(Flow& flow, bool is_urgent);
   void SendAcks();
   void RequestOverdueOffers();
+  // From the flow's sender and its standbys.
+  void RequestOffers(const Flow& flow);
+  void RequestLostFlows();
   void RelayStatus(HostId sender);
   void RelayDemotion();
   void CloseSlice();
@@ -187,6 +198,7 @@ class ReceivedCoflow final : public InboundGroup {
   // The timer fires at the earliest of these.
   Time ack_time_ = kNever;
   Time offer_request_time_ = kNever;
+  Time lost_flow_request_time_ = kNever;
   Time relay_time_ = kNever;
   Time expiry_;
   std::optional<Time> demotion_time_;

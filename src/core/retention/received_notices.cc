@@ -113,6 +113,31 @@ void ReceivedCoflow::RequestOverdueOffers() {
   }
 }
 
+void ReceivedCoflow::RequestOffers(const Flow& flow) {
+  Transmitter& transmitter = layers_.transmitter;
+  transmitter.Post(flow.sender, GrantFrame{GetKey(), flow.id});
+  const auto& offers = waiting_offers_.GetOffers();
+  for (auto offer = offers.lower_bound({flow.id, 0});
+       offer != offers.end() && offer->first.first == flow.id; ++offer) {
+    transmitter.Post(offer->first.second, GrantFrame{GetKey(), flow.id});
+  }
+}
+
+// An unfinished Send still has its source. Its sender offers it again only on request.
+void ReceivedCoflow::RequestLostFlows() {
+  constexpr Duration kRequestInterval = 1s;
+  if (!HasReplaceableFlows()) return;
+  size_t request_count = 0;
+  for (const ManifestFlow& stored : holding_->manifest->GetFlows()) {
+    const Flow* flow =
+        stored.state == FlowState::kLost ? FindFlow(stored.attempt.flow_id) : nullptr;
+    if (flow == nullptr) continue;
+    RequestOffers(*flow);
+    if (++request_count == kSliceSize) break;
+  }
+  SetTimeout(lost_flow_request_time_, services_.now + kRequestInterval);
+}
+
 void ReceivedCoflow::RelayStatus(HostId sender) {
   const CoflowSpec& spec = view_->spec;
   if (sender == kUnknownHost || sender == spec.lead || !informed_senders_.insert(sender).second)

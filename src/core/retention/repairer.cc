@@ -186,6 +186,18 @@ void Repairer::RecoverFlow(Holding& holding, const ManifestFlow& flow) {
   EnqueueFlow(flow.holder, {{holding.key, flow.attempt.flow_id}});
 }
 
+void Repairer::RemoveLostFlow(Holding& holding, FlowId flow_id) {
+  FinishTask(holding.key, flow_id);
+  uncopied_flows_.erase({holding.key, flow_id});
+  inventory_.RefundBytes(holding, holding.manifest->FindFlow(flow_id)->attempt.size);
+  holding.manifest->ResetParts();
+  holding.manifest->RemoveFlow(flow_id);
+  for (Sweep* sweep : {&sweep_, &routine_sweep_}) {
+    if (sweep->key == holding.key) sweep->flow_index = 0;  // The flows have new indexes.
+  }
+  inventory_.NoteChange(holding.key);
+}
+
 void Repairer::RequestOverdueCopies() {
   for (size_t count = 0; !awaited_copies_.empty(); awaited_copies_.pop_front(), ++count) {
     const auto [time, id] = awaited_copies_.front();

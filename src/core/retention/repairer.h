@@ -41,6 +41,8 @@ class Repairer {
   void RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay);
   // Fetches a missing flow from its holder, or searches for it if that is lost.
   void RecoverFlow(Holding& holding, const ManifestFlow& flow);
+  // Removes a lost flow from an open manifest, so that it can be received again.
+  void RemoveLostFlow(Holding& holding, FlowId flow_id);
   // `peer` has synced a copy of the attempt.
   void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
   // Marks a flow whose bytes are not intact as missing, and requests it from its holder. Undoes
