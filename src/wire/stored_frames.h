@@ -238,11 +238,15 @@ struct OutcomeCheckFrame {
   bool is_ack = false;
   // Set if it is instead the receiver that has left. The lead then asks, and its deputy responds.
   std::optional<HostId> absent_receiver;
+  // Set if the coflow still runs. The deputy then responds only if that receiver has released it,
+  // with the number of flows in its sealed manifest, or 0 if that cannot count.
+  std::optional<uint32_t> released_flow_count;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(lead, Fixed64{key}, is_ack);
     SerializeTrailingFields(codec, absent_receiver);
+    SerializeTrailingFields(codec, released_flow_count);
   }
 };
 

@@ -77,5 +77,47 @@ TEST_F(DrainedReceiverTest, NewHostWithTheIdOfARemovedReceiverLearnsTheSuccess) 
   }
 }
 
+TEST_F(DrainedReceiverTest, LateCoflowEndsWithoutAReceiverThatReleasedItAndLeft) {
+  for (const bool is_declared : {false, true}) {
+    for (const bool has_all_flows : {true, false}) {
+      SCOPED_TRACE(testing::Message() << is_declared << has_all_flows);
+      StartCluster(6);
+      Coflow coflow = Create(0, {.timeout = 2s,
+                                 .finish_late = true,
+                                 .flows = {{0, kReceiver, 1}, {1, kReceiver, 1}, {2, 5, 1}}});
+      Open(coflow);
+      Send(coflow, coflow.flows[0], kFlowBytes);
+      if (has_all_flows) Send(coflow, coflow.flows[1], kFlowBytes);
+      cluster->RunFor(3s);
+      GetHost(0).Kill();
+      ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+      ASSERT_TRUE(DrainHost(kReceiver));
+      GetHost(kReceiver).Kill();
+      is_declared ? cluster->SetMembers({kReceiver}, false) : cluster->OmitMembers({kReceiver});
+      StartHosts({0});
+      cluster->RunFor(3s);
+      const Log send = Send(coflow, coflow.flows[2], kFlowBytes);
+      cluster->RunFor(30s);
+      EXPECT_EQ(GetHost(0).GetMetrics().running_lead_coflows, 0U);
+      EXPECT_EQ(GetError(send), has_all_flows ? std::nullopt : std::optional(ErrorCode::kMissed));
+      EXPECT_TRUE(DrainLead());
+    }
+  }
+}
+
+TEST_F(DrainedReceiverTest, UnreleasedFlowsOfARemovedReceiverCanStillBeMoved) {
+  Coflow coflow =
+      Create(0, {.timeout = 2s, .finish_late = true, .flows = {{0, kReceiver, 1}, {1, 5, 1}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], kFlowBytes);
+  cluster->RunFor(3s);
+  RemoveHosts({kReceiver});
+  Restart(0);
+  Send(coflow, coflow.flows[1], kFlowBytes);
+  cluster->RunFor(60s);
+  ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, kReceiver, 3})), std::nullopt);
+  EXPECT_EQ(GetError(Send(coflow, {0, 3, 1}, kFlowBytes)), std::nullopt);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -254,13 +254,28 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
 void StoredCoflows::HandleFrame(HostId peer, const OutcomeCheckFrame& frame) {
   if (!frame.absent_receiver) {
     frame.is_ack ? witness_.HandleAck(peer, frame) : outcome_search_.HandleCheck(peer, frame);
+  } else if (frame.is_ack && frame.released_flow_count) {
+    lead_.HandleAbsentRelease(frame.key, *frame.absent_receiver, *frame.released_flow_count);
   } else if (frame.is_ack) {
     announcer_.StopAnnouncement(frame.key, *frame.absent_receiver);
-  } else if (witness_.HasAbsentOwnerRecordedOutcome(*frame.absent_receiver, frame.key)) {
-    transmitter_.Post(
-        peer, OutcomeCheckFrame{frame.lead, frame.key, /*is_ack=*/true, frame.absent_receiver},
-        kPacedDelay);
+  } else if (const FactTable* table = witness_.FindAbsentOwnerTable(*frame.absent_receiver)) {
+    AnswerForAbsentReceiver(peer, frame, *table);
   }
+}
+
+void StoredCoflows::AnswerForAbsentReceiver(HostId peer, OutcomeCheckFrame frame,
+                                            const FactTable& table) {
+  const PayloadRef value = table.GetCurrentValue({frame.key, FactKind::kReceiver, 0}).value;
+  const auto fact = value ? DecodeValue<ReceiverFact>(value->GetResidentBytes()) : std::nullopt;
+  if (frame.released_flow_count) {
+    if (!fact || !fact->is_released || fact->is_moved || fact->outcome.IsFinal(fact->spec)) return;
+    frame.released_flow_count =
+        fact->is_sealed && !fact->outcome.is_lead_lost ? fact->digest.flow_count : 0;
+  } else if (value && !(fact && (fact->is_released || fact->outcome.IsFinal(fact->spec)))) {
+    return;
+  }
+  frame.is_ack = true;
+  transmitter_.Post(peer, frame, kPacedDelay);
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {

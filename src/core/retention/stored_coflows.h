@@ -94,6 +94,8 @@ class StoredCoflows {
   void ReplayLog();
   // See StatusAckFrame::known_outcome.
   Outcome FindLaterOutcome(const StatusFrame& frame);
+  // `table` has the facts of frame.absent_receiver.
+  void AnswerForAbsentReceiver(HostId peer, OutcomeCheckFrame frame, const FactTable& table);
   void HandleCaughtUp();
   void LoadHoldings();
   void AnswerHeartbeatsIfDrained();

@@ -309,6 +309,10 @@ void Lead::HandleAck(HostId peer, const StatusAckFrame& frame) {
   if (LedCoflow* coflow = FindCoflow(frame.key)) coflow->HandleAck(peer, frame);
 }
 
+void Lead::HandleAbsentRelease(CoflowKey key, HostId receiver, uint32_t flow_count) {
+  if (LedCoflow* coflow = FindCoflow(key)) coflow->HandleAbsentRelease(receiver, flow_count);
+}
+
 void Lead::HandleRestart(HostId peer) {
   for (const CoflowKey key : running_keys_) coflows_.at(key).HandleRestart(peer);
 }

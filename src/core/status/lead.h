@@ -36,6 +36,8 @@ class Lead {
   void MoveReceiver(const CoflowSpec& spec, ReceiverMove move, ResultCallback on_result);
   void HandleReport(HostId peer, const ReportFrame& frame);
   void HandleAck(HostId peer, const StatusAckFrame& frame);
+  // See OutcomeCheckFrame::released_flow_count.
+  void HandleAbsentRelease(CoflowKey key, HostId receiver, uint32_t flow_count);
   void HandleRestart(HostId peer);
   // The witnesses, or their clocks, have changed.
   void HandleClockChange();

@@ -369,6 +369,16 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
   if (state.list_index) SendList(peer, *state.list_index);
 }
 
+void LedCoflow::HandleAbsentRelease(HostId receiver, uint32_t flow_count) {
+  if (state_ != LeadState::kRunning || !list_.receivers.contains(receiver) ||
+      GetServices().options.membership->Contains(receiver)) {
+    return;
+  }
+  HandleReport(receiver, {key_, flow_count == list_.GetFlows(receiver).size()
+                                    ? HostState{.synced_flow_count = flow_count}
+                                    : HostState{.failure = MissReason::kRefused}});
+}
+
 // The receiver's disk may be old, so its manifest no longer counts. It reports a new one.
 void LedCoflow::HandleRestart(HostId peer) {
   const auto found = participants_.find(peer);
@@ -382,10 +392,12 @@ void LedCoflow::HandleRestart(HostId peer) {
 }
 
 void LedCoflow::UpdateReachability(HostId receiver) {
-  if (state_ != LeadState::kRunning || !list_.receivers.contains(receiver) ||
-      unreachable_receiver_.value_or(receiver) != receiver) {
-    return;
-  }
+  if (state_ != LeadState::kRunning || !list_.receivers.contains(receiver)) return;
+  // It may have released its flows and drained while this host was silent.
+  if (spec_.finish_late && CanResume(spec_) &&
+      !GetServices().options.membership->Contains(receiver))
+    lead_.announcer_.QueryDeputy(key_, receiver, /*is_running=*/true);
+  if (unreachable_receiver_.value_or(receiver) != receiver) return;
   if (!lead_.receiver_monitor_.IsSilent(receiver)) {
     if (!std::exchange(unreachable_receiver_, std::nullopt)) return;
   } else if (!std::exchange(unreachable_receiver_, receiver)) {

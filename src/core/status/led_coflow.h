@@ -66,6 +66,8 @@ class LedCoflow {
   }
   void HandleReport(HostId peer, const ReportFrame& frame);
   void HandleAck(HostId peer, const StatusAckFrame& frame);
+  // Applies the Report that `receiver` would send for its released holding.
+  void HandleAbsentRelease(HostId receiver, uint32_t flow_count);
   // `outcome` is what some host knows of the announcements of any incarnation.
   void MergeReportedOutcome(const Outcome& outcome);
   // Call once the list of an earlier incarnation's coflow is restored.

@@ -82,14 +82,18 @@ void StatusAnnouncer::QueryDeputies(CoflowKey key) {
     if (entry->second.expiry != kNever || membership.Contains(receiver) ||
         entry->second.frame.outcome.IsMoved(receiver))
       continue;
-    const OutcomeCheckFrame frame{
-        .lead = services_.options.host, .key = key, .absent_receiver = receiver};
-    size_t host_count = 0;
-    VisitRing(membership, receiver, 1, [&](HostId host) {
-      transmitter_.Post(host, frame, kPacedDelay);
-      return ++host_count < kWitnessCount + kSpareCount;
-    });
+    QueryDeputy(key, receiver, /*is_running=*/false);
   }
+}
+
+void StatusAnnouncer::QueryDeputy(CoflowKey key, HostId receiver, bool is_running) {
+  OutcomeCheckFrame frame{.lead = services_.options.host, .key = key, .absent_receiver = receiver};
+  if (is_running) frame.released_flow_count = 0;
+  size_t host_count = 0;
+  VisitRing(*services_.options.membership, receiver, 1, [&](HostId host) {
+    transmitter_.Post(host, frame, kPacedDelay);
+    return ++host_count < kWitnessCount + kSpareCount;
+  });
 }
 
 size_t StatusAnnouncer::CountUnacknowledgedSuccesses() const {

@@ -30,6 +30,8 @@ class StatusAnnouncer {
   // An awaited receiver that has left the cluster file may have acknowledged to an earlier
   // incarnation, or drained without the lead. Sends an OutcomeCheckFrame to its possible deputies.
   void QueryDeputies(CoflowKey key);
+  // The same for one absent receiver. `is_running`: see OutcomeCheckFrame::released_flow_count.
+  void QueryDeputy(CoflowKey key, HostId receiver, bool is_running);
 
   [[nodiscard]] bool IsAnnouncing(CoflowKey key, HostId host) const {
     return announcements_.contains({key, host});

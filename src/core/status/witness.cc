@@ -68,18 +68,14 @@ WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
   return &found->second.deputy->GetWitnessGroup();
 }
 
-bool Witness::HasAbsentOwnerRecordedOutcome(HostId owner, CoflowKey key) const {
+const FactTable* Witness::FindAbsentOwnerTable(HostId owner) const {
   const auto replica = replicas_.find(owner);
   if (services_.options.membership->Contains(owner) || replica == replicas_.end() ||
       !replica->second.deputy || !replica->second.deputy->IsCaughtUp() ||
       replica->second.deputy->GetWitnessGroup().CountLaggingWitnesses() > 0) {
-    return false;
+    return nullptr;
   }
-  const PayloadRef value =
-      replica->second.table.GetCurrentValue({key, FactKind::kReceiver, 0}).value;
-  if (!value) return true;
-  const auto fact = DecodeValue<ReceiverFact>(value->GetResidentBytes());
-  return fact && (fact->is_released || fact->outcome.IsFinal(fact->spec));
+  return &replica->second.table;
 }
 
 Duration Witness::ConvertTicks(int tick_count) const {

@@ -37,9 +37,8 @@ class Witness {
 
   // Null unless this host is the deputy of `owner`.
   WitnessGroup* FindDeputyGroup(HostId owner);
-  // Whether `owner` has left the cluster file, and has committed the outcome of the coflow or has
-  // no manifest that needs it. Only its deputy knows that.
-  [[nodiscard]] bool HasAbsentOwnerRecordedOutcome(HostId owner, CoflowKey key) const;
+  // The committed facts of an owner that has left the cluster file. Null except on its deputy.
+  [[nodiscard]] const FactTable* FindAbsentOwnerTable(HostId owner) const;
   void AddGauges(NodeMetrics& metrics) const;
 
  private:
