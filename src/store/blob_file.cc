@@ -140,9 +140,7 @@ Result<> BlobFile::Sync() {
     return {};
   }
   COFLOW_STORE_TRY(file_->Sync().map_error(ConvertToDataLoss));
-  if (!is_name_synced_) {
-    COFLOW_STORE_TRY(file_system_->SyncDirectory().map_error(ConvertToDataLoss));
-  }
+  if (!is_name_synced_) COFLOW_STORE_TRY(SyncName());
   is_name_synced_ = true;
   // The next writes reuse these pages, which is cheaper than allocating new ones
   // (journal/store.md).
@@ -152,6 +150,14 @@ Result<> BlobFile::Sync() {
   file_ = nullptr;
   return {};
 }
+
+Result<> BlobFile::Rename(std::string name) {
+  COFLOW_STORE_TRY(file_system_->Rename(name_, name).map_error(ConvertToDataLoss));
+  name_ = std::move(name);
+  return {};
+}
+
+Result<> BlobFile::SyncName() { return file_system_->SyncDirectory().map_error(ConvertToDataLoss); }
 
 uint64_t BlobFile::GetChecksum() const { return XXH3_64bits_digest(&hasher_->state); }
 

@@ -39,6 +39,8 @@ class BlobFile {
   // Also closes the file. It is open only while it has unsynced bytes, whose write-back errors a
   // later descriptor could miss.
   Result<> Sync();
+  Result<> Rename(std::string name);
+  Result<> SyncName();
   [[nodiscard]] uint64_t GetChecksum() const;
   // Whether the last AppendChunks could not open the file, although it lacked no resource.
   [[nodiscard]] bool HasOpenFailed() const { return has_open_failed_; }

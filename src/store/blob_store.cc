@@ -26,6 +26,16 @@ constexpr uint64_t kMaxOpenFileCount = 256;
 // The delay before a probe doubles with each failed sync, this many times.
 constexpr uint64_t kMaxProbeDoublingCount = 4;
 constexpr const char* kProbeFileName = "probe";
+constexpr std::string_view kReplacementSuffix = "-new";
+
+std::string FormatReplacementName(const BlobId& id) {
+  return FormatBlobName(id).append(kReplacementSuffix);
+}
+
+bool IsReplacementName(const std::string& name) {
+  return name.ends_with(kReplacementSuffix) &&
+         ParseBlobName(name.substr(0, name.size() - kReplacementSuffix.size()));
+}
 
 Result<> WriteProbeFile(FileSystem& file_system) {
   const Result<FileRef> file = file_system.Open(kProbeFileName, OpenMode::kCreate);
@@ -41,6 +51,7 @@ struct BlobStore::Stream {
   BlobId id;
   uint64_t size = 0;
   uint64_t resume_offset = 0;
+  std::optional<uint64_t> replacement_checksum;  // Set until `file` has the name of the blob.
   std::shared_ptr<BlobFile> file;  // Used only by jobs. Null once the stream is stopped.
   BlobState state;
   uint64_t offset = 0;            // Read back or written.
@@ -63,13 +74,24 @@ struct BlobStore::WriteTask {
   bool is_prefix = false;
   bool should_sync = false;
   bool has_written = false;
+  // If set, the file is complete, and replaces blob `id` provided that it has this checksum.
+  std::optional<uint64_t> replacement_checksum;
+  BlobId id;
+  bool has_replaced = false;
   Result<> result;
 
   [[nodiscard]] Result<> Run() {
     if (is_prefix) return file->ReadPrefix(byte_count);
     COFLOW_STORE_TRY(file->AppendChunks(chunks, hashed_size));
     has_written = true;
-    return should_sync ? file->Sync() : Result<>();
+    if (should_sync) COFLOW_STORE_TRY(file->Sync());
+    if (!replacement_checksum || *replacement_checksum != file->GetChecksum()) return {};
+    if (!file->Rename(FormatBlobName(id))) {
+      ++id.generation;  // The name of a damaged inode cannot be reused.
+      COFLOW_STORE_TRY(file->Rename(FormatBlobName(id)));
+    }
+    has_replaced = true;
+    return file->SyncName();
   }
 };
 
@@ -126,33 +148,42 @@ void BlobStore::RecoverBlobs(const std::vector<FileInfo>& files,
   }
   for (const FileInfo& file : files) {
     const std::optional<BlobId> id = ParseBlobName(file.name);
-    if (id && (!is_live(id->group) || id->generation < groups_[id->group][id->name].generation))
+    if (id ? !is_live(id->group) || id->generation < groups_[id->group][id->name].generation
+           : IsReplacementName(file.name))
       std::ignore = file_system_->Remove(file.name);
   }
 }
 
 std::unique_ptr<BlobWriter> BlobStore::OpenBlob(Group group, uint64_t name, uint64_t size,
-                                                uint64_t resume_offset) {
+                                                uint64_t resume_offset,
+                                                std::optional<uint64_t> replacement_checksum) {
   Blob& blob = groups_[group][name];
   if (const StreamRef previous = blob.stream.lock()) StopStream(*previous);
-  if (const auto reader_file = std::exchange(blob.reader_file, {}); !reader_file.expired()) {
-    executor_.Submit(IoLane::kBlob, {.work = [reader_file] { SharedFile::Detach(reader_file); },
-                                     .completion = [] {}});
-  }
+  if (!replacement_checksum) DetachReaders(blob);
   auto stream = std::make_shared<Stream>();
   stream->id = {group, name, blob.generation};
   stream->size = size;
   stream->resume_offset = resume_offset;
+  stream->replacement_checksum = replacement_checksum;
   stream->state.is_lost = resume_offset > size;
   if (!stream->state.is_lost) {
     stream->state.durable_bytes = resume_offset;
-    stream->file =
-        std::make_shared<BlobFile>(file_system_, FormatBlobName(stream->id), resume_offset);
+    stream->file = std::make_shared<BlobFile>(
+        file_system_,
+        replacement_checksum ? FormatReplacementName(stream->id) : FormatBlobName(stream->id),
+        resume_offset);
   }
   blob.stream = stream;
   ++version_;
   StartNextWrite(stream);
   return std::make_unique<Writer>(*this, std::move(stream));
+}
+
+void BlobStore::DetachReaders(Blob& blob) {
+  if (const auto reader_file = std::exchange(blob.reader_file, {}); !reader_file.expired()) {
+    executor_.Submit(IoLane::kBlob, {.work = [reader_file] { SharedFile::Detach(reader_file); },
+                                     .completion = [] {}});
+  }
 }
 
 PayloadRef BlobStore::GetBlob(Group group, uint64_t name, uint64_t size) {
@@ -265,6 +296,8 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
       task->chunks.push_back(chunk);
     }
     const uint64_t end = stream->offset + task->byte_count;
+    if (end >= stream->size) task->replacement_checksum = stream->replacement_checksum;
+    task->id = stream->id;
     task->should_sync =
         end >= stream->size || open_file_count_ > kMaxOpenFileCount ||
         end - stream->state.durable_bytes >=
@@ -287,10 +320,21 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
   ++version_;
   failed_write_count_ = task.result ? 0 : failed_write_count_ + 1;
   Blob& blob = groups_[stream->id.group][stream->id.name];
+  if (task.has_replaced) {
+    if (task.id.generation == blob.generation) {
+      DetachReaders(blob);
+    } else {
+      // Without a sync of the new name, the old file stays until the next start.
+      if (task.result) RemoveFile(task.id.group, task.id.name, blob);
+      blob = {.generation = task.id.generation};
+    }
+    stream->replacement_checksum.reset();
+  }
   if (!task.result) {
     ++write_error_count_;
     // A damaged inode cannot be rewritten or even removed, so its replacement gets another name.
-    const bool needs_new_file = blob.has_file && task.file->HasOpenFailed();
+    const bool needs_new_file =
+        blob.has_file && task.file->HasOpenFailed() && !stream->replacement_checksum;
     if (needs_new_file) {
       RemoveFile(stream->id.group, stream->id.name, blob);
       blob = {.generation = blob.generation + 1};
@@ -300,6 +344,7 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
       stream->state = {.is_lost = true};
       return;
     }
+    space_monitor_->StartCheck();
     if (!stream->error) failed_streams_.push_back(stream);
     stream->error = task.result.error();
     executor_.StartTimer(retry_delay_, [this, stream] {
@@ -315,6 +360,8 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
   if (!task.is_prefix) {
     stream->chunks.erase(stream->chunks.begin(), stream->chunks.begin() + task.chunks.size());
     stream->state.buffered_bytes -= task.byte_count;
+  }
+  if (!task.is_prefix && !stream->replacement_checksum) {
     disk_bytes_ += stream->offset - std::exchange(blob.file_size, stream->offset);
     blob.has_file = true;
   }
@@ -353,6 +400,13 @@ void BlobStore::StartSyncProbe() {
 }
 
 void BlobStore::StopStream(Stream& stream) {
+  if (stream.file && stream.replacement_checksum) {
+    executor_.Submit(IoLane::kBlob,
+                     {.work = [file_system = file_system_,
+                               file_name = FormatReplacementName(
+                                   stream.id)] { std::ignore = file_system->Remove(file_name); },
+                      .completion = [] {}});
+  }
   stream.file = nullptr;
   stream.chunks.clear();
   stream.state.buffered_bytes = 0;

@@ -20,9 +20,10 @@ class BlobStore {
   void SetSpaceMonitor(SpaceMonitor& monitor) { space_monitor_ = &monitor; }
   void ResumeWrites();
 
-  // As in Store.
+  // As in Store. With `replacement_checksum`, OpenBlob is Store::ReplaceBlob.
   std::unique_ptr<BlobWriter> OpenBlob(Group group, uint64_t name, uint64_t size,
-                                       uint64_t resume_offset);
+                                       uint64_t resume_offset,
+                                       std::optional<uint64_t> replacement_checksum = {});
   PayloadRef GetBlob(Group group, uint64_t name, uint64_t size);
   // 0 if the blob has no file.
   [[nodiscard]] uint64_t GetFileSize(Group group, uint64_t name) const;
@@ -59,6 +60,7 @@ class BlobStore {
   void StartNextWrite(const StreamRef& stream);
   void FinishWrite(const StreamRef& stream, const WriteTask& task);
   void RemoveFile(Group group, uint64_t name, const Blob& blob);
+  void DetachReaders(Blob& blob);
   void StopStream(Stream& stream);
   void HandleSyncFailure(Error error);
   void StartSyncProbe();

@@ -70,6 +70,11 @@ class LogAndBlobStore final : public DiskStore {
     if (blobs_.IsDropPending(group)) log_.RequestSync();
     return blobs_.OpenBlob(group, name, size, resume_offset);
   }
+  std::unique_ptr<BlobWriter> ReplaceBlob(Group group, uint64_t name, uint64_t size,
+                                          uint64_t checksum) override {
+    if (blobs_.IsDropPending(group)) log_.RequestSync();
+    return blobs_.OpenBlob(group, name, size, 0, checksum);
+  }
   PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) override {
     return blobs_.GetBlob(group, name, size);
   }

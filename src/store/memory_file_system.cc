@@ -244,6 +244,7 @@ Result<std::vector<FileInfo>> MemoryFileSystem::ListFiles() {
 
 Result<> MemoryFileSystem::Rename(const std::string& from, const std::string& to) {
   COFLOW_STORE_TRY(disk_->StartOperation(from));
+  COFLOW_STORE_TRY(disk_->CheckInode(to));
   const auto entry = disk_->files.extract(from);
   if (!entry) return MakeError(ErrorCode::kNotFound, "{} is missing", from);
   disk_->files[to] = entry.mapped();

@@ -92,6 +92,12 @@ class Store {
   // has no record is deleted at the next start.
   virtual std::unique_ptr<BlobWriter> OpenBlob(Group group, uint64_t name, uint64_t size,
                                                uint64_t resume_offset) = 0;
+  // Like OpenBlob at offset 0, but the blob keeps its bytes until all new ones are durable and have
+  // `checksum`. Both take space meanwhile.
+  virtual std::unique_ptr<BlobWriter> ReplaceBlob(Group group, uint64_t name, uint64_t size,
+                                                  uint64_t /*checksum*/) {
+    return OpenBlob(group, name, size, 0);
+  }
   // A finished blob. If its file is missing or short, reads fail with kDataLoss.
   virtual PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) = 0;
   // For the visitor of Replay: whether the start found no file of at least `size` bytes.

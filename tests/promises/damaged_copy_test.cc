@@ -153,5 +153,36 @@ TEST_F(DamagedCopyTest, FlowThatIsDamagedBeforeItsFirstCopyIsSentAgain) {
   }
 }
 
+TEST_F(DamagedCopyTest, FailedRepairKeepsABlobThatWasOnlyUnreadable) {
+  for (const bool restarts_receiver : {false, true}) {
+    SCOPED_TRACE(restarts_receiver);
+    Start({.host_count = 8});
+    StoreFlows(1, kBlobBytes);
+    MemoryFileSystem& disk = GetHost(kReceiverHost).GetFileSystem();
+    const std::string name = FindBlobName(kReceiverHost);
+    ASSERT_TRUE(GetHost(kHolderHost).GetFileSystem().CorruptByte(FindBlobName(kHolderHost), 0));
+    ASSERT_TRUE(disk.Rename(name, "unreadable"));
+    ASSERT_TRUE(cluster->RunUntil(
+        [&] { return GetHost(kReceiverHost).GetMetrics().unrepaired_flows > 0; }));
+    ASSERT_TRUE(disk.Rename("unreadable", name));
+    ASSERT_TRUE(cluster->RunUntil(
+        [&] { return GetHost(kReceiverHost).GetMetrics().checksum_failures > 0; }));
+    if (restarts_receiver) Restart(kReceiverHost);
+    cluster->RunFor(20s);
+    EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+    EXPECT_LT(disk.GetUsedBytes(), kBlobBytes * 3 / 2);
+  }
+}
+
+TEST_F(DamagedCopyTest, DamagedBlobIsRepairedWithoutSpaceForASecondFile) {
+  Start({.host_count = 8});
+  StoreFlows(1, 4 * kBlobBytes);
+  MemoryFileSystem& disk = GetHost(kReceiverHost).GetFileSystem();
+  ASSERT_TRUE(disk.CorruptByte(FindBlobName(kReceiverHost), 0));
+  disk.SetCapacity(disk.GetUsedBytes() + 2 * kBlobBytes);
+  cluster->RunFor(60s);
+  EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -22,7 +22,7 @@ CopyReceiver::Sink::Sink(CopyReceiver& owner, InboundGroup& inbound_group, Coflo
 
 // The blob can have held another attempt, whose record must no longer count.
 void CopyReceiver::Sink::HandleProgress(uint64_t durable_size) {
-  if (durable_size > 0 || !owner_.IsOwnFlow(offer) ||
+  if (durable_size > 0 || PreservesBlob() || !owner_.IsOwnFlow(offer) ||
       owner_.FindMissingFlow(key, offer.attempt) == nullptr)
     return;
   owner_.inventory_.FindHolding(key)->storage.LogProgress(offer.attempt, source, 0);
@@ -51,7 +51,8 @@ const ManifestFlow* CopyReceiver::FindMissingFlow(CoflowKey key, const Attempt& 
 }
 
 void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer,
-                               bool is_copying, bool is_draining) {
+                               bool is_copying, bool is_draining,
+                               std::optional<Integrity> integrity) {
   const Time now = ports_.GetServices().now;
   const Attempt& attempt = offer.attempt;
   const auto respond = [&](CopyResult result, bool is_over_quota = false) {
@@ -74,6 +75,9 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
       if (copies_.GetState(id) == CopyState::kUnsynced) copies_.EraseCopy(id);
       return FinishCopy(*sink, CopyResult::kRefused);
     }
+    // The next offer finds no space for a second file.
+    if (is_repeated && is_full && sink->PreservesBlob())
+      return FinishCopy(*sink, CopyResult::kRefused);
     if (sink->is_verified) return;
     if (is_repeated && sink->offer.time_left.has_value() == offer.time_left.has_value()) {
       return sink->idle_timer.Set(now + kCopyIdleTimeout);
@@ -97,6 +101,11 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   // A full witness could not vote, and no receiver could then restart and release these copies.
   if (!is_own && can_use_headroom && !store.HasRepairSpace(inbound_bytes_ + attempt.size))
     return respond(CopyResult::kRefused);
+  // The blob may be intact after all, and the transfer can fail. Only without space for both is it
+  // overwritten, once the damage is confirmed.
+  const bool has_blob = is_own && integrity && attempt.size > kMaxLoggedFlowBytes;
+  const bool preserves_blob = has_blob && store.HasRepairSpace(inbound_bytes_ + attempt.size);
+  if (has_blob && !preserves_blob && integrity == Integrity::kSuspect) return;
   inbound_bytes_ += attempt.size;
   if (!is_own) copies_.ReserveCopy(id, offer.spec.owner_uid, attempt.size);
   const CoflowKey transfer_key = offer.GetTransferKey();
@@ -110,6 +119,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
       std::make_unique<Sink>(*this, *group, key, offer,
                              is_own ? MakeGroup(key, GroupKind::kInbound) : copies_.CreateGroup());
   if (can_use_headroom) copy.sink->AllowHeadroom();
+  if (preserves_blob) copy.sink->PreserveBlob();
   // A long write counts as a stall, at the source and in the store. A deadline has no time for more
   // syncs.
   if (!offer.time_left) copy.sink->UseSmallWrites();

@@ -23,9 +23,10 @@ class CopyReceiver {
         on_recovered_(std::move(on_recovered)),
         on_mirrored_(std::move(on_mirrored)) {}
 
-  // `is_copying`: a Send on this host is writing the copy, and reports it.
+  // `is_copying`: a Send on this host is writing the copy, and reports it. `integrity` is that of
+  // the bytes that this host still has, if a check of them has failed.
   void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer, bool is_copying,
-                   bool is_draining);
+                   bool is_draining, std::optional<Integrity> integrity);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
   // Call after any change of the holding.

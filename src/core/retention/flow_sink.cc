@@ -41,7 +41,9 @@ void SinkPool::FreeStalledBuffers() {
 }
 
 void FlowSink::OpenBlob(uint64_t resume_offset) {
-  blob_ = pool_.store_.OpenBlob(blob_group_, GetFlowId(), GetSize(), resume_offset);
+  blob_ = preserves_blob_
+              ? pool_.store_.ReplaceBlob(blob_group_, GetFlowId(), GetSize(), checksum_)
+              : pool_.store_.OpenBlob(blob_group_, GetFlowId(), GetSize(), resume_offset);
   if (!needs_syncs_) blob_->DisableSyncs();
   if (can_use_headroom_) blob_->AllowHeadroom();
   if (uses_small_writes_) blob_->UseSmallWrites();

@@ -65,6 +65,9 @@ class FlowSink : public InboundTransfer {
   void AllowHeadroom() { pool_.headroom_sink_count_ += !std::exchange(can_use_headroom_, true); }
   // As in BlobWriter. Call it before the first bytes.
   void UseSmallWrites() { uses_small_writes_ = true; }
+  // Uses Store::ReplaceBlob. Call it before the first bytes.
+  void PreserveBlob() { preserves_blob_ = true; }
+  [[nodiscard]] bool PreservesBlob() const { return preserves_blob_; }
   // Keeps the first `durable_size` bytes of the blob.
   void ResumeBlob(uint64_t durable_size);
   // Takes bytes from the sender. An empty flow needs one call too. It may destroy the sink.
@@ -95,6 +98,7 @@ class FlowSink : public InboundTransfer {
   const std::list<FlowSink*>::iterator pool_entry_;
   bool can_use_headroom_ = false;
   bool uses_small_writes_ = false;
+  bool preserves_blob_ = false;
   uint8_t checksum_failure_count_ = 0;
   std::unique_ptr<BlobWriter> blob_;
   uint64_t blob_number_ = 0;

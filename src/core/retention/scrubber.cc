@@ -138,6 +138,11 @@ size_t Scrubber::CountUnconfirmedLosses(const Holding& holding) {
                        });
 }
 
+std::optional<Integrity> Scrubber::FindIntegrity(const CopyId& id) {
+  if (!suspects_.contains(id) || !FindVersion(id)) return std::nullopt;
+  return IsVerdictPending(id) ? Integrity::kSuspect : Integrity::kDamaged;
+}
+
 void Scrubber::VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,
                            std::function<void()> on_finished) {
   std::vector<Range> ranges;

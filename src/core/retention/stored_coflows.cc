@@ -287,9 +287,9 @@ void StoredCoflows::HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
 void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
   legacy_reporter_.HandleOffer(peer, key, frame);
-  copy_receiver_.HandleOffer(peer, key, frame,
-                             sender_.FinishCopy(MakeCopyId(key, frame.receiver, frame.attempt)),
-                             receiver_.GetLimits().IsDraining());
+  const CopyId id = MakeCopyId(key, frame.receiver, frame.attempt);
+  copy_receiver_.HandleOffer(peer, key, frame, sender_.FinishCopy(id),
+                             receiver_.GetLimits().IsDraining(), scrubber_.FindIntegrity(id));
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
