@@ -11,8 +11,8 @@ Severity: other
 
 **Fix.** It gives up only once the quota of every other host has refused the copy.
 
-**Cost.** If all hosts are full, the refusal takes about 100 ms for each. While one is silent or has no data directory, the flow waits for
-it until the deadline. So it does for a full disk.
+**Cost.** If all hosts are full, the refusal takes about 100 ms for each. [K809](bug-809-local-flow-without-copy-quota-misses.md) limits
+the wait for a host that is silent or cannot store the copy.
 A host that frees room after its refusal still counts as full for that flow.
 
 **Tests.** `CopyQuotaTest.LocalFlowWaitsForARestartingHostThatHasRoom`, which failed without the fix. Scripts:

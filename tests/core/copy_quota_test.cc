@@ -145,5 +145,27 @@ TEST_F(CopyQuotaTest, HandoverMayExceedTheShare) {
   EXPECT_EQ(cluster->SumMetrics().held_copies, 3U);
 }
 
+TEST_F(CopyQuotaTest, LocalFlowIsRefusedIfTheOnlyHostWithRoomStaysUnable) {
+  enum class Fault : uint8_t { kSilence, kNoStore, kWriteError };
+  for (const Fault fault : {Fault::kSilence, Fault::kNoStore, Fault::kWriteError}) {
+    for (const Duration timeout : {10s, 500s}) {
+      SCOPED_TRACE(testing::Message() << static_cast<int>(fault) << " " << timeout / 1s);
+      SetUp();
+      ASSERT_EQ(StoreFlow(1, 2, 40'000), std::nullopt);
+      ASSERT_EQ(StoreFlow(2, 1, 40'000), std::nullopt);
+      GetHost(3).Kill();
+      if (fault == Fault::kNoStore) GetHost(3).SetStoreKind(StoreKind::kNone);
+      ASSERT_TRUE(fault == Fault::kSilence || GetHost(3).Start());
+      if (fault == Fault::kWriteError) GetHost(3).GetFileSystem().FailAfterOperations(0);
+      cluster->RunFor(3s);
+      const Time start_time = cluster->GetTime();
+      const Coflow coflow = Launch(0, {.timeout = timeout, .flows = {{0, 0, 0}}}, 40'000);
+      EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kResourceExhausted);
+      EXPECT_GT(cluster->GetTime() - start_time, std::min<Duration>(timeout * 2 / 3, 24s));
+      EXPECT_LT(cluster->GetTime() - start_time, 35s);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace coflow

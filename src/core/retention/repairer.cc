@@ -173,7 +173,7 @@ void Repairer::ScheduleRoutineSweep() {
 
 void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay) {
   const Id id{holding.key, flow.attempt.flow_id};
-  uncopied_flows_.try_emplace(id);
+  uncopied_flows_[id].is_local = flow.holder == services_.options.host;
   if (flow.holder == services_.options.host) return AssignHolder(holding, flow, 0);
   if (delay == 0s) return EnqueueFlow(flow.holder, {id});
   awaited_copies_.emplace_back(services_.now + delay, id);
@@ -261,15 +261,30 @@ bool Repairer::HasUncopiedFlows(CoflowKey key) const {
   return next != uncopied_flows_.end() && next->first.first == key;
 }
 
-bool Repairer::RecordQuotaRefusal(HostId peer, CoflowKey key, FlowId flow_id) {
-  const auto flow = uncopied_flows_.find({key, flow_id});
-  if (flow == uncopied_flows_.end()) return false;
+bool Repairer::RecordRefusal(HostId peer, const CopyResultFrame& frame) {
+  const auto flow = uncopied_flows_.find({frame.key, frame.attempt.flow_id});
+  const Holding* holding = inventory_.FindHolding(frame.key);
+  if (flow == uncopied_flows_.end() || holding == nullptr) return false;
+  UncopiedFlow& uncopied = flow->second;
+  uncopied.is_over_quota[peer] = frame.is_over_quota;
+  if (!frame.is_over_quota) return false;
+  if (uncopied.is_local && uncopied.wait_expiry == kNever) {
+    Duration timeout = GetSilenceLimit(services_);
+    if (!holding->spec.finish_late)
+      timeout = std::min(timeout, (holding->deadline - services_.now) * 3 / 4);
+    uncopied.wait_expiry = services_.now + timeout;
+  }
   const Membership& membership = *services_.options.membership;
-  std::vector<HostId>& hosts = flow->second;
-  std::erase_if(hosts, [&](HostId host) { return host == peer || !membership.Contains(host); });
-  hosts.push_back(peer);
-  return std::ssize(hosts) + 1 >=
-         std::ranges::count_if(membership.link_mbps, [](double rate) { return rate > 0; });
+  for (size_t index = 0; index < membership.link_mbps.size(); ++index) {
+    const auto host = static_cast<HostId>(index);
+    if (host == services_.options.host || !membership.Contains(host)) continue;
+    const auto refusal = uncopied.is_over_quota.find(host);
+    const bool has_refused = refusal != uncopied.is_over_quota.end();
+    if (has_refused && refusal->second) continue;
+    if (services_.now < uncopied.wait_expiry || !(has_refused || peers_.IsUnreachable(host)))
+      return false;
+  }
+  return true;
 }
 
 std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,

@@ -51,8 +51,10 @@ class Repairer {
   // A missing flow is stored again.
   void HandleRecovery(CoflowKey key, FlowId flow_id);
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
-  // Returns true once the quota of every other host has refused the first copy of the flow.
-  bool RecordQuotaRefusal(HostId peer, CoflowKey key, FlowId flow_id);
+  // Returns true once the quota of every other host has refused the first copy of the flow. For a
+  // local flow, hosts that are silent or cannot store it are awaited only for GetSilenceLimit, and
+  // not until the deadline.
+  bool RecordRefusal(HostId peer, const CopyResultFrame& frame);
   // Of a copy that this host sent or requested as the flow's receiver.
   void HandleResult(HostId peer, const CopyResultFrame& frame);
   // Call after any change of the holding.
@@ -73,6 +75,11 @@ class Repairer {
   struct HolderQueue {
     std::deque<QueuedFlow> flows;
     size_t task_count = 0;
+  };
+  struct UncopiedFlow {
+    bool is_local = false;                        // No other host has had a copy.
+    absl::btree_map<HostId, bool> is_over_quota;  // By the last refusal of each host.
+    Time wait_expiry = kNever;                    // See RecordRefusal.
   };
   struct Handover {
     HostId source = kUnknownHost;
@@ -139,9 +146,8 @@ class Repairer {
   std::map<QueueId, HolderQueue> queues_;
   absl::btree_set<QueueId> ready_queues_;  // They may be able to start a task.
   std::map<Id, Task> tasks_;
-  // The flows of RequireCopy, each with the hosts whose quota has refused it.
-  absl::btree_map<Id, std::vector<HostId>> uncopied_flows_;
-  std::deque<std::pair<Time, Id>> awaited_copies_;  // Until their holders are asked.
+  absl::btree_map<Id, UncopiedFlow> uncopied_flows_;  // Those of RequireCopy.
+  std::deque<std::pair<Time, Id>> awaited_copies_;    // Until their holders are asked.
   Timer timer_;
   Timer awaited_copy_timer_;
   Timer start_timer_;

@@ -330,9 +330,9 @@ void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
       copies_.SetIntegrity(id, Integrity::kSuspect);
     scrubber_.AddSuspect(id);
   }
-  if (const FlowId flow_id = frame.attempt.flow_id;
-      frame.is_over_quota && receiver == services_.options.host &&
-      repairer_.RecordQuotaRefusal(destination, frame.key, flow_id)) {
+  if (const FlowId flow_id = frame.attempt.flow_id; frame.result == CopyResult::kRefused &&
+                                                    receiver == services_.options.host &&
+                                                    repairer_.RecordRefusal(destination, frame)) {
     const Error cause =
         MakeError(ErrorCode::kResourceExhausted,
                   "no host takes the second copy of flow {} ({} bytes); on host {} it "
