@@ -71,5 +71,21 @@ TEST_F(LostCopyTest, BlobThatCannotBeOpenedIsRebuilt) {
   }
 }
 
+TEST_F(LostCopyTest, ReceiverThatLacksTheListOfARunningCoflowFreesNoCopy) {
+  Start({.host_count = 8});
+  cluster->GetFabric().Partition({kReceiverHost}, PartitionDirection::kBoth, {kLeadHost});
+  DropFrames<ReceiptFrame>(INT_MAX, [](const ReceiptFrame& frame) { return frame.is_released; });
+  stored = Launch(kLeadHost,
+                  {.timeout = 2s, .finish_late = true, .flows = {{0, kReceiverHost, kHolderHost}}},
+                  1000);
+  EXPECT_EQ(GetError(stored.sends[0]), ErrorCode::kOutcomeUnknown);
+  cluster->RunFor(20s);
+  // Such a Receipt could arrive after the coflow has succeeded.
+  EXPECT_EQ(dropped_count, 0);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_EQ(GetError(Send(stored, stored.flows[0], 1000)), std::nullopt);
+  EXPECT_EQ(GetHost(kHolderHost).GetMetrics().held_copies, 1);
+}
+
 }  // namespace
 }  // namespace coflow

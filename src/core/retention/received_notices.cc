@@ -39,6 +39,12 @@ void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
       receipt.outcome.IsFailure(view_->spec) || view_->spec.recomputable) {
     return layers_.transmitter.Post(peer, receipt, kPacedDelay);
   }
+  // A silent lead can still send the list. A Receipt can be delayed until the copy is needed again,
+  // so only the response to a heartbeat frees it.
+  if (view_->GetState() != ViewState::kFinished) {
+    receipt.is_released = false;
+    return layers_.transmitter.Post(peer, receipt, kPacedDelay);
+  }
   // The sender erases its copy, and only the absence of a holding says that it may.
   if (!layers_.facts.IsOnlyHistory()) return;
   layers_.facts.ConfirmCurrent(
