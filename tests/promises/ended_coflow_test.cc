@@ -247,5 +247,21 @@ TEST_F(EndedCoflowTest, MissNamesAMovedFlowThatItsTargetNeverHeardOf) {
   }
 }
 
+TEST_F(EndedCoflowTest, ReleaseOfEachFlowFreesAMissedCoflow) {
+  Coflow coflow = Create(0, {.timeout = 3600s, .flows = {{0, 4, 1}, {1, 4, 1}, {2, 4, 1}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 1000);
+  cluster->RunFor(1s);
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  for (const FlowId id : {0, 1, 1, 7})
+    ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {id}})), std::nullopt);
+  const Log read = GetHost(4).Submit(ReadRequest{coflow.spec, {2}});
+  ASSERT_EQ(GetError(read), std::nullopt);
+  EXPECT_THAT(read->GetLast<FlowData>()->missing_flows, testing::ElementsAre(2));
+  ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {2}})), std::nullopt);
+  EXPECT_EQ(GetHost(4).GetMetrics().stored_bytes, 0U);
+  EXPECT_EQ(GetHost(4).GetMetrics().inbound_coflows, 0U);
+}
+
 }  // namespace
 }  // namespace coflow

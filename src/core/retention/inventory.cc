@@ -212,7 +212,13 @@ void Inventory::RecordAssignment(Holding& holding, uint32_t flow_count) {
 
 void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids) {
   Manifest& manifest = *holding.manifest;
+  if (holding.state == HoldingState::kExpiring && holding.missing_flows &&
+      !holding.unreleased_missing_flows) {
+    holding.unreleased_missing_flows = std::make_unique<absl::flat_hash_set<FlowId>>(
+        holding.missing_flows->begin(), holding.missing_flows->end());
+  }
   for (const FlowId flow_id : flow_ids) {
+    if (holding.unreleased_missing_flows) holding.unreleased_missing_flows->erase(flow_id);
     const ManifestFlow* flow = manifest.FindFlow(flow_id);
     if (flow != nullptr && flow->state != FlowState::kReleased) {
       manifest.SetFlowState(*flow, FlowState::kReleased);
@@ -278,6 +284,7 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
   if (state == HoldingState::kReleased) {
     holding.storage.DropFlows();
     holding.missing_flows.reset();
+    holding.unreleased_missing_flows.reset();
     SetCharge(holding, 0);
     --unreleased_count_;
   }

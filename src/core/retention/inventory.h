@@ -3,6 +3,8 @@
 // no entry in the live tables: it costs storage under its owner's quota.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "core/retention/flow_storage.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/timing.h"
@@ -49,8 +51,11 @@ struct Holding {
   [[nodiscard]] bool NeedsCopies() const {
     return !spec.recomputable && state >= HoldingState::kOpen && state <= HoldingState::kRetained;
   }
-  // Whether the job has released each flow of a sealed manifest by its id.
+  // Whether the job has released each flow of a sealed manifest, or of a failed coflow's list, by
+  // its id.
   [[nodiscard]] bool AreAllFlowsReleased() const {
+    if (unreleased_missing_flows && unreleased_missing_flows->empty())
+      return manifest->CountFlows(FlowState::kReleased) == manifest->GetFlows().size();
     return was_sealed && digest.flow_count > 0 &&
            manifest->CountFlows(FlowState::kReleased) == digest.flow_count;
   }
@@ -77,6 +82,8 @@ struct Holding {
   // Listed, and not stored when the coflow ended. Absent if the manifest was sealed, or this host
   // lacked a part of the list.
   std::optional<std::vector<FlowId>> missing_flows;
+  // Those of `missing_flows` that no Release of this incarnation has named. Null before the first.
+  std::unique_ptr<absl::flat_hash_set<FlowId>> unreleased_missing_flows;
   uint64_t charged_bytes = 0;
   uint64_t charged_flow_count = 0;
   Time deadline;
