@@ -87,5 +87,35 @@ TEST_F(LostCopyTest, ReceiverThatLacksTheListOfARunningCoflowFreesNoCopy) {
   EXPECT_EQ(GetHost(kHolderHost).GetMetrics().held_copies, 1);
 }
 
+TEST_F(LostCopyTest, RemovalOfADeadReceiverEndsTheReportOfADamagedCopy) {
+  Start({.host_count = 8});
+  StoreFlows(1, kBlobBytes);
+  GetHost(kReceiverHost).Kill();
+  cluster->RunFor(20s);
+  InvertFlowByte(kHolderHost, 0);
+  cluster->RunFor(60s);
+  ASSERT_GT(GetHost(kHolderHost).GetMetrics().copies_damaged, 0);
+  cluster->SetMembers({kReceiverHost}, false);
+  cluster->RunFor(20s);
+  EXPECT_EQ(CountUnrepairedFlows(kHolderHost), 0);
+  EXPECT_EQ(GetHost(kHolderHost).GetMetrics().unreachable_peers, 0);
+}
+
+TEST_F(LostCopyTest, RemovalOfADeadReceiverEndsTheReturnOfItsFlow) {
+  Start({.host_count = 8});
+  StoreFlows(1, 10 * kBlobBytes);
+  Restart(kReceiverHost, /*wipe_disk=*/true);
+  ASSERT_TRUE(cluster->RunUntil([&] {
+    return GetHost(kReceiverHost).GetMetrics().payload_bytes_received > 11 * kBlobBytes;
+  }));
+  LoseDisk(kReceiverHost);
+  cluster->RunFor(20s);
+  cluster->SetMembers({kReceiverHost}, false);
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHost(kHolderHost).GetMetrics().unreachable_peers, 0);
+  cluster->SetMembers({kReceiverHost}, true);
+  ExpectFlowsAfterDiskLoss(kReceiverHost);
+}
+
 }  // namespace
 }  // namespace coflow

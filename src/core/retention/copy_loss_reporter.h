@@ -2,6 +2,7 @@
 // restart of this host, by offering every flow that they share with it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "core/peer/peers.h"
@@ -17,7 +18,10 @@ class CopyLossReporter {
   void ReportLoss(HostId host) {
     Report& report = reports_.try_emplace(host, *this, host).first->second;
     report.loss_count = ++loss_count_;
-    report.retry.Start(host, 1ms, Urgency::kBackground);
+    UpdateRetry(host, report);
+  }
+  void HandleMembership() {
+    for (auto& [host, report] : reports_) UpdateRetry(host, report);
   }
   void HandleAck(HostId peer, const CopyLossFrame& frame) {
     const auto found = reports_.find(peer);
@@ -25,7 +29,11 @@ class CopyLossReporter {
       reports_.erase(found);
   }
 
-  [[nodiscard]] size_t GetReportCount() const { return reports_.size(); }
+  [[nodiscard]] size_t GetReportCount() const {
+    return std::ranges::count_if(reports_, [&](const auto& entry) {
+      return services_.options.membership->Contains(entry.first);
+    });
+  }
 
  private:
   struct Report {
@@ -37,10 +45,14 @@ class CopyLossReporter {
   };
 
   void SendReport(HostId host) {
+    transmitter_.Post(host, CopyLossFrame{reports_.at(host).loss_count});
+  }
+  // A report is suspended while its host is not in the cluster file.
+  void UpdateRetry(HostId host, Report& report) const {
     if (services_.options.membership->Contains(host)) {
-      transmitter_.Post(host, CopyLossFrame{reports_.at(host).loss_count});
+      report.retry.Start(host, 1ms, Urgency::kBackground);
     } else {
-      reports_.erase(host);
+      report.retry.Stop();
     }
   }
 

@@ -57,8 +57,7 @@ void CopySender::SendOffer(const Id& id, Request&& request, std::list<Request> s
   copy.doubling_count = doubling_count_;
   copy.retry.AwaitAnswer(destination, ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout(),
                          Urgency{now + kBulkTimeout / 4});
-  // A flow that returns to its receiver has no other destination.
-  if (destination != copy.offer.receiver) copy.liveness_timer.SetLazily(now + kLivenessInterval);
+  copy.liveness_timer.SetLazily(now + kLivenessInterval);
   ports_.GetTransmitter().Post(destination, copy.offer);
 }
 
@@ -70,18 +69,18 @@ CopySender::Progress& CopySender::UpdateProgress(HostId destination, const Copy&
 }
 
 void CopySender::RepeatOffer(const Id& id) {
-  const Copy& copy = copies_.at(id);
-  const HostId destination = std::get<HostId>(id);
-  if (!ports_.GetServices().options.membership->Contains(destination)) {
-    return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
-  }
-  ports_.GetTransmitter().Post(destination, copy.offer);
+  ports_.GetTransmitter().Post(std::get<HostId>(id), copies_.at(id).offer);
 }
 
 void CopySender::CheckDestination(const Id& id) {
   Copy& copy = copies_.at(id);
   const HostId destination = std::get<HostId>(id);
   const NodeServices& services = ports_.GetServices();
+  if (!services.options.membership->Contains(destination)) {
+    return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
+  }
+  // A flow that returns to its receiver has no other destination.
+  if (destination == copy.offer.receiver) return;
   const bool is_unreachable = ports_.GetPeers().IsUnreachable(destination);
   const int doubling_count = is_unreachable ? 0 : copy.doubling_count;
   // The sender times its own copy, but only if the offers reach it.
@@ -118,6 +117,14 @@ void CopySender::CancelCopy(HostId destination, HostId receiver, CoflowKey key, 
   const auto is_cancelled = [&](const Request& copy) { return copy.offer.receiver == receiver; };
   found->second.successors.remove_if(is_cancelled);
   if (is_cancelled(found->second)) FinishCopy(id);
+}
+
+// A retry does not fire while its host is unreachable, but the liveness timer does.
+void CopySender::HandleMembership() {
+  for (auto& [id, copy] : copies_) {
+    if (!ports_.GetServices().options.membership->Contains(std::get<HostId>(id)))
+      copy.liveness_timer.Set(ports_.GetServices().now);
+  }
 }
 
 void CopySender::FinishCopy(const Id& id) {

@@ -33,6 +33,8 @@ class CopySender {
   void StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer, PayloadRef payload,
                  IfUnreachable if_unreachable, bool is_destination_sender = false);
   void CancelCopy(HostId destination, HostId receiver, CoflowKey key, FlowId flow_id);
+  // The copies to hosts that have left the cluster file count as refused.
+  void HandleMembership();
   // Whether `destination` lacks a copy of the flow, and has granted its bytes.
   [[nodiscard]] bool IsTransferring(HostId destination, CoflowKey key, FlowId flow_id) const;
 

@@ -624,6 +624,8 @@ void StoredCoflows::HandleMembership() {
   repairer_.HandleMembership();
   search_.HandleMembership();
   sender_.HandleMembership();
+  copy_sender_.HandleMembership();
+  loss_reporter_.HandleMembership();
 }
 
 bool StoredCoflows::PropagateChanges() {
