@@ -18,6 +18,9 @@
 
 namespace coflow {
 
+// Times are limited so that sums of a few cannot overflow.
+inline constexpr Duration kMaxEncodedDuration((int64_t{1} << 61) - 1);
+
 // For uniformly random values, which LEB128 would expand.
 struct Fixed64 {
   uint64_t& value;
@@ -177,12 +180,10 @@ class Decoder {
     const Bytes bytes = GetRaw(sizeof field.value);
     if (is_valid_) std::memcpy(&field.value, bytes.data(), sizeof field.value);
   }
-  // Times are limited to 2^61 ns so that sums of a few cannot overflow.
   void Get(Duration& field) {
-    constexpr int64_t kLimit = int64_t{1} << 61;
     int64_t count = 0;
     Get(count);
-    Require(count > -kLimit && count < kLimit);
+    Require(Duration(count) >= -kMaxEncodedDuration && Duration(count) <= kMaxEncodedDuration);
     field = Duration(is_valid_ ? count : 0);
   }
   void Get(Time& field) {

@@ -313,9 +313,12 @@ Result<std::vector<CoflowReport>> Client::ListCoflows(std::optional<CoflowId> id
 }
 
 Result<std::vector<CoflowReport>> Client::FindCoflows(const CoflowFilter& filter) {
+  CoflowFilter clamped_filter = filter;
+  if (filter.min_age)
+    clamped_filter.min_age = std::clamp(*filter.min_age, -kMaxEncodedDuration, kMaxEncodedDuration);
   std::vector<CoflowReport> reports;
   for (std::optional<uint64_t> key = 0; key;) {
-    auto page = impl_->Call<ReportList>(ListRequest{filter, *key});
+    auto page = impl_->Call<ReportList>(ListRequest{clamped_filter, *key});
     if (!page) return tl::unexpected(std::move(page.error()));
     std::ranges::move(page->reports, std::back_inserter(reports));
     key = page->next_key;

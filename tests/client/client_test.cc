@@ -3,6 +3,7 @@
 
 #include <sys/epoll.h>
 
+#include "client/client_impl.h"
 #include "client/connection.h"
 #include "client/request_header.h"
 #include "ipc/payloads.h"
@@ -101,6 +102,21 @@ TEST_F(ClientTest, RefusesBadArgumentsLocally) {
       HasError(FlowSource::OpenFile(directory_.GetPath()), ErrorCode::kInvalidArgument, "regular"));
   EXPECT_TRUE(HasError(FlowSource::OpenFile(directory_.GetPath() / "absent"), ErrorCode::kNotFound,
                        "absent"));
+}
+
+TEST_F(ClientTest, ExtremeMinAgeReachesTheNode) {
+  const auto client = Connect().value();
+  for (const Duration min_age : {Duration::max(), Duration::min()}) {
+    auto reports =
+        std::async(std::launch::async, [&] { return client->FindCoflows({.min_age = min_age}); });
+    EXPECT_TRUE(ServeUntil([&] { return !requests_.empty() || disconnect_count_ > 0; }));
+    if (disconnect_count_ > 0) Client::Impl::Get(*client).CancelRequests();
+    ASSERT_EQ(requests_.size(), 1);
+    const auto [handle, request] = std::exchange(requests_, {}).front();
+    EXPECT_EQ(std::get<ListRequest>(request).filter.min_age > 50 * 365 * 24h, min_age > 0s);
+    server_->SendReply(handle, ReportList{});
+    EXPECT_TRUE(ServeUntilReady(std::move(reports)));
+  }
 }
 
 TEST_F(ClientTest, ShedsByTheNodesLimitsAndDoesNotPassOnAShedSend) {
