@@ -74,6 +74,8 @@ struct ServeRequest {
   ServeOptions options;
   // In a renewal, the last AccessList of the previous connection, if it is of a newer registration.
   std::optional<AccessList> newer_access_list;
+  // Not encoded. The node's driver sets it while the clients of its previous incarnation reconnect.
+  bool may_be_renewal = false;
 };
 
 // The request id of a ServeRequest can hold the time of the first registration, on the node's

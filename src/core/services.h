@@ -43,6 +43,7 @@ struct NodeServices {
   NodeOptions options;
   Environment& environment;
   Time now;
+  const Time node_start_time = now;
   TimerQueue timers;
   Duration timer_lateness{};  // A moving average of how late the driver runs due timers.
   Duration socket_delay{};    // For how long the datagram being handled waited in the socket.

@@ -158,7 +158,8 @@ class ClientServer {
   // Bounds what one client adds to an iteration.
   MemoryPayload scratch_{64 << 10};
   LoadMeter read_load_{Duration::zero()};
-  Time accept_resume_time_;  // kNever while the listener is watched.
+  Time accept_resume_time_;              // kNever while the listener is watched.
+  Time reconnection_end_time_ = kNever;  // See ServeRequest::may_be_renewal.
   ClientAuthenticator authenticator_;
   Result<Duration> clock_offset_ = ipc::ReadTimeNamespaceOffset();  // Read again after a failure.
 };

@@ -12,13 +12,21 @@ namespace {
 
 // After a restart, a registration that is not renewed for this long counts as ended.
 constexpr Duration kRenewalTimeout = 30s;
+// Of a renewal by a library of 0.5.0. It precedes every other.
+constexpr Time kUnknownRegistrationTime{};
 
 }  // namespace
 
 void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
   const uint32_t worker_count = request.GetWorkerCount();
   std::ranges::sort(request.options.allowed_uids);
-  const Time time = std::min(GetServeTime(handle.request_id), services_.now);
+  const bool has_new_registration =
+      !registrations_.empty() &&
+      registrations_.back().access_list.registration_time >= services_.node_start_time;
+  const Time serve_time = GetServeTime(handle.request_id);
+  const Time time = serve_time == Time::max() && request.may_be_renewal && !has_new_registration
+                        ? kUnknownRegistrationTime
+                        : std::min(serve_time, services_.now);
   const auto position = std::ranges::find_if(registrations_, [&](const Registration& other) {
     return other.access_list.registration_time > time;
   });
@@ -34,11 +42,28 @@ void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
     newer->expiry = std::min(newer->expiry.value_or(kNever), services_.now + kRenewalTimeout);
     awaited_list_ = std::move(newer);
   }
+  IdentifyAwaitedRegistration();
   if (awaited_list_ &&
       registrations_.back().access_list.registration_time >= awaited_list_->registration_time) {
     awaited_list_.reset();
   }
   AnnounceAccessList();
+}
+
+// If the newest registration has no time, the older ones have returned its time with its list.
+void WorkerPool::IdentifyAwaitedRegistration() {
+  const AccessList* awaited = FindAwaitedAccessList();
+  if (awaited == nullptr) return;
+  for (Registration& registration : registrations_) {
+    AccessList& list = registration.access_list;
+    if (list !=
+        AccessList{kUnknownRegistrationTime, awaited->allowed_uids, awaited->allow_all_users})
+      continue;
+    list.registration_time = awaited->registration_time;
+    return registrations_.sort([](const Registration& left, const Registration& right) {
+      return left.access_list.registration_time < right.access_list.registration_time;
+    });
+  }
 }
 
 void WorkerPool::AnnounceAccessList() {

@@ -80,6 +80,7 @@ class WorkerPool {
   };
 
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
+  void IdentifyAwaitedRegistration();
   void AnnounceAccessList();
   void ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative);
 
