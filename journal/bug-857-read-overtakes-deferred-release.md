@@ -11,7 +11,7 @@ Severity: wrong answer
 
 **Fix.** Later `Read`s of that coflow are sent after it.
 
-**Cost.** They also wait for the earlier `Read`. Other requests still overtake a deferred `Release`.
+**Cost.** They also wait for the earlier `Read`. For other requests, see K940.
 
 **Tests.** `SessionTest.ReleaseWaitsForEveryRepetitionOfAnEarlierRead`, which asserted the opposite order before the
 fix. Script: `clients/read_overtakes_deferred_release`.

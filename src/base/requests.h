@@ -62,6 +62,16 @@ struct ReleaseRequest {
   bool force_sync = false;
 };
 
+// Takes the position of a Release that the library defers until an earlier Read has its result, so
+// that the node refuses no later coflow for the storage that the Release will free. It has no
+// reply, and replaces the client's previous one for the coflow.
+struct PendingReleaseRequest {
+  CoflowSpec spec;
+  // That the client's unfinished Releases of this kind name: kMaxFlowCount for all flows, and 0
+  // once none is left.
+  uint32_t flow_count = 0;
+};
+
 // Reply: the terminal StatusUpdate.
 struct CancelRequest {
   CoflowSpec spec;
@@ -88,7 +98,7 @@ struct MoveRequest {
 using ClientRequest =
     std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest, ReleaseRequest, CancelRequest,
                  StatusRequest, ListRequest, GatherRequest, ServeRequest, AnswerRequest,
-                 StopRequest, MoveRequest, DeferRequest, RetireRequest>;
+                 StopRequest, MoveRequest, DeferRequest, RetireRequest, PendingReleaseRequest>;
 
 // Null for a request that names no coflow.
 inline const CoflowSpec* FindSpec(const ClientRequest& request) {

@@ -347,8 +347,9 @@ void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& req
     return local_node_->Flush();
   }
   const uint64_t estimated_bytes = EstimateBufferedBytes(request);
-  unwritten_requests_.push_back(
-      {request_id, is_gather_message ? std::optional(request) : std::nullopt});
+  const bool needs_copy =
+      is_gather_message || std::holds_alternative<PendingReleaseRequest>(request);
+  unwritten_requests_.push_back({request_id, needs_copy ? std::optional(request) : std::nullopt});
   unwritten_bytes_ += estimated_bytes;
   backlog_bytes_ += estimated_bytes;
   is_write_needed_ = true;

@@ -3,8 +3,10 @@
 // checksums.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -63,6 +65,32 @@ class ReleaseQueue {
     return release_ids;
   }
 
+  // A Release is *pending* from its deferral until its result.
+  void AddPendingRelease(const CoflowSpec& spec, uint64_t request_id, uint64_t flow_count) {
+    pending_releases_[{GetIdentity(spec), request_id}] = flow_count;
+    pending_flow_counts_[GetIdentity(spec)] += flow_count;
+  }
+  // Returns false if the request was not a pending Release.
+  bool RemovePendingRelease(const CoflowSpec& spec, uint64_t request_id) {
+    const Identity coflow = GetIdentity(spec);
+    const auto release = pending_releases_.extract({coflow, request_id});
+    if (!release) return false;
+    if ((pending_flow_counts_[coflow] -= release.mapped()) == 0) pending_flow_counts_.erase(coflow);
+    return true;
+  }
+  [[nodiscard]] uint64_t GetPendingFlowCount(const CoflowSpec& spec) const {
+    const auto found = pending_flow_counts_.find(GetIdentity(spec));
+    return found == pending_flow_counts_.end() ? 0 : found->second;
+  }
+  // The id of the coflow's last pending Release before `request_id`.
+  [[nodiscard]] std::optional<uint64_t> FindPendingRelease(const CoflowSpec& spec,
+                                                           uint64_t request_id) const {
+    const Identity coflow = GetIdentity(spec);
+    auto found = pending_releases_.lower_bound({coflow, request_id});
+    if (found == pending_releases_.begin() || (--found)->first.first != coflow) return std::nullopt;
+    return found->first.second;
+  }
+
  private:
   using Identity = std::tuple<CoflowId, HostId, BootId, uint64_t>;
   using Entry = std::pair<Identity, uint64_t>;  // With the request id.
@@ -76,8 +104,10 @@ class ReleaseQueue {
   }
 
   absl::btree_set<Entry> reads_;
-  absl::btree_set<Entry> awaited_reads_;  // Those of `reads_` that are not abandoned.
-  absl::btree_set<Entry> deferred_;       // Releases, and the Reads that follow them.
+  absl::btree_set<Entry> awaited_reads_;               // Those of `reads_` that are not abandoned.
+  absl::btree_set<Entry> deferred_;                    // Releases, and the Reads that follow them.
+  absl::btree_map<Entry, uint64_t> pending_releases_;  // With their flow counts.
+  absl::btree_map<Identity, uint64_t> pending_flow_counts_;
 };
 
 }  // namespace coflow

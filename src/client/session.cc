@@ -111,8 +111,14 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   }
   if (const auto* read = std::get_if<ReadRequest>(&entry.request))
     entry.is_deferred = release_queue_.AddRead(read->spec, request_id);
-  if (const auto* release = std::get_if<ReleaseRequest>(&entry.request))
-    entry.is_deferred = release_queue_.DeferRelease(release->spec, request_id);
+  if (const auto* release = std::get_if<ReleaseRequest>(&entry.request);
+      release != nullptr && release_queue_.DeferRelease(release->spec, request_id)) {
+    entry.is_deferred = true;
+    release_queue_.AddPendingRelease(
+        release->spec, request_id,
+        release->flow_ids.empty() ? kMaxFlowCount : release->flow_ids.size());
+    SendPendingRelease(release->spec);
+  }
 
   if (!is_connected_) {
     StartReconnectTimer(now, request_id, entry);
@@ -146,6 +152,10 @@ void ClientSession::HandleConnect(Time /*now*/) {
   for (const uint64_t request_id : ListRequestIds()) {
     Entry& entry = requests_.at(request_id);
     entry.timeout = kNever;
+    if (const auto* release = std::get_if<ReleaseRequest>(&entry.request);
+        release != nullptr && release_queue_.GetPendingFlowCount(release->spec) > 0) {
+      SendPendingRelease(release->spec);
+    }
     if (entry.is_deferred) continue;
     entry.was_sent = true;
     transport_.SendRequest(request_id, entry.request);
@@ -177,8 +187,26 @@ void ClientSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) 
     }
     if (error != nullptr && error->code == ErrorCode::kDataLoss && RepeatFailedRead(now, position))
       return;
+    if (const auto* list = std::get_if<ReportList>(&reply);
+        list != nullptr && DeferStaleList(position, *list)) {
+      return;
+    }
     Finish(position, std::move(reply));
   }
+}
+
+// A Release of a running coflow has no effect until the end, and a list need not wait for that.
+bool ClientSession::DeferStaleList(RequestMap::iterator position, const ReportList& list) {
+  std::optional<uint64_t> release_id;
+  for (const CoflowReport& report : list.reports) {
+    if (!report.age) continue;
+    release_id =
+        std::max(release_id, release_queue_.FindPendingRelease(report.spec, position->first));
+  }
+  if (!release_id) return false;
+  deferred_lists_[*release_id].push_back(position->first);
+  position->second.is_deferred = true;
+  return true;
 }
 
 // Often only the client sees that a stored flow is damaged. The repetition makes the node look.
@@ -239,6 +267,7 @@ void ClientSession::HandleUpdate(Time now, RequestMap::iterator position, Status
 
 void ClientSession::FailRequests(const Error& error) {
   release_queue_ = {};
+  deferred_lists_.clear();
   for (const uint64_t request_id : ListRequestIds()) Finish(requests_.find(request_id), error);
   gathers_.FailRequests(error);
 }
@@ -296,7 +325,8 @@ void ClientSession::Finish(RequestMap::iterator position, NodeReply reply) {
   const uint64_t request_id = position->first & ~kRepetitionFlag;
   const bool is_read = std::holds_alternative<ReadRequest>(entry.request);
   std::optional<CoflowSpec> spec;
-  if (is_read || entry.is_deferred) spec = *FindSpec(entry.request);
+  if (is_read || std::holds_alternative<ReleaseRequest>(entry.request))
+    spec = *FindSpec(entry.request);
   const std::optional<ErrorCode> code = is_read ? FindInconclusiveError(reply) : std::nullopt;
   deliveries_.push_back({std::move(entry.handler), std::move(reply), std::move(entry.request)});
   requests_.erase(position);
@@ -315,12 +345,29 @@ void ClientSession::FailReleases(const CoflowSpec& spec, uint64_t read_id, Error
 }
 
 void ClientSession::SendDeferredRequests(const CoflowSpec& spec, uint64_t finished_id) {
-  for (const uint64_t request_id : release_queue_.RemoveRequest(spec, finished_id)) {
-    Entry& entry = requests_.at(request_id);
-    entry.is_deferred = false;
-    entry.was_sent = is_connected_;
-    if (is_connected_) transport_.SendRequest(request_id, entry.request);
+  for (const uint64_t request_id : release_queue_.RemoveRequest(spec, finished_id))
+    SendDeferredRequest(request_id);
+  if (!release_queue_.RemovePendingRelease(spec, finished_id)) return;
+  SendPendingRelease(spec);
+  if (const auto lists = deferred_lists_.extract(finished_id)) {
+    for (const uint64_t request_id : lists.mapped()) {
+      if (requests_.contains(request_id)) SendDeferredRequest(request_id);
+    }
   }
+}
+
+void ClientSession::SendDeferredRequest(uint64_t request_id) {
+  Entry& entry = requests_.at(request_id);
+  entry.is_deferred = false;
+  entry.was_sent = is_connected_;
+  if (is_connected_) transport_.SendRequest(request_id, entry.request);
+}
+
+void ClientSession::SendPendingRelease(const CoflowSpec& spec) {
+  if (!is_connected_ || spec.is_shed) return;
+  const auto flow_count =
+      std::min<uint64_t>(release_queue_.GetPendingFlowCount(spec), kMaxFlowCount);
+  transport_.SendRequest(0, PendingReleaseRequest{spec, static_cast<uint32_t>(flow_count)});
 }
 
 void ClientSession::StartReconnectTimer(Time now, uint64_t request_id, Entry& entry) {

@@ -109,16 +109,19 @@ class ClientSession {
     Time latest_deadline;  // An upper bound.
     Time timeout = kNever;
     bool was_sent = false;
-    bool is_deferred = false;  // It is in release_queue_.
+    bool is_deferred = false;  // It is in release_queue_ or deferred_lists_.
     std::optional<WatchState> watch;
   };
   using RequestMap = absl::flat_hash_map<uint64_t, Entry>;
 
   void HandleUpdate(Time now, RequestMap::iterator position, StatusUpdate update);
   bool RepeatFailedRead(Time now, RequestMap::iterator position);
+  bool DeferStaleList(RequestMap::iterator position, const ReportList& list);
   void RaiseAtRisk(Entry& entry);
   void Finish(RequestMap::iterator position, NodeReply reply);
   void SendDeferredRequests(const CoflowSpec& spec, uint64_t finished_id);
+  void SendDeferredRequest(uint64_t request_id);
+  void SendPendingRelease(const CoflowSpec& spec);
   void FailReleases(const CoflowSpec& spec, uint64_t read_id, ErrorCode code);
   void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);
   void StartGuardTimer(uint64_t request_id, Entry& entry);
@@ -134,6 +137,8 @@ class ClientSession {
   TimerLateness timer_lateness_;
   RequestMap requests_;
   ReleaseQueue release_queue_;
+  // The ids of the ListRequests to repeat after a pending Release, by the id of that Release.
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> deferred_lists_;
   // While connected, the at_risk timers; otherwise the reconnect timers.
   absl::btree_set<std::pair<Time, uint64_t>> timers_;
   std::vector<Delivery> deliveries_;

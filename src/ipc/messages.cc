@@ -11,6 +11,10 @@ constexpr size_t kMaxAdminRequestBytes = 1 << 20;
 // A GatherProgress is divided into frames of about this size. The client can then handle the first
 // results while the others are in transit, and a result that it keeps pins little other memory.
 constexpr size_t kProgressFrameBytes = 64 << 10;
+// A daemon of 0.5.0 closes the connection at an unknown request. So a PendingReleaseRequest is
+// written as the StatusRequest of a shed coflow, which that daemon answers at once and without any
+// effect. Its request id is this flag plus the flow count.
+constexpr uint64_t kPendingReleaseFlag = uint64_t{1} << 60;
 
 template <typename Codec>
 void SerializeBody(Codec& codec, OpenRequest& request) {
@@ -41,6 +45,12 @@ void SerializeBody(Codec& codec, ReadRequest& request) {
 template <typename Codec>
 void SerializeBody(Codec& codec, ReleaseRequest& request) {
   codec(request.spec, request.force_sync, request.flow_ids);
+}
+
+// See kPendingReleaseFlag.
+template <typename Codec>
+void SerializeBody(Codec& codec, PendingReleaseRequest& /*request*/) {
+  codec.Require(false);
 }
 
 template <typename Codec>
@@ -102,7 +112,7 @@ void SerializeBody(Codec& codec, ReportList& list) {
 
 // An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion,
 // unless it appends an alternative that no older peer gets.
-static_assert(std::variant_size_v<ClientRequest> == 15 && std::variant_size_v<NodeReply> == 10);
+static_assert(std::variant_size_v<ClientRequest> == 16 && std::variant_size_v<NodeReply> == 10);
 
 template <typename Variant>
 void EncodeVariant(FrameEncoder& encoder, const Variant& value) {
@@ -217,6 +227,11 @@ Result<> ValidateRequest(const ClientRequest& request) {
 }
 
 void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest& request) {
+  if (const auto* pending = std::get_if<PendingReleaseRequest>(&request)) {
+    StatusRequest status{pending->spec};
+    status.spec.is_shed = true;
+    return WriteRequest(writer, kPendingReleaseFlag | pending->flow_count, status);
+  }
   const auto* send = std::get_if<SendRequest>(&request);
   const auto region = send != nullptr ? send->payload->GetFileRegion() : std::nullopt;
   FrameEncoder encoder{
@@ -250,7 +265,13 @@ Result<RequestMessage> DecodeRequest(Frame& frame,
     return tl::unexpected(valid.error());
   }
 
-  if (send != nullptr && frame.descriptor) {
+  if (const auto* status = std::get_if<StatusRequest>(&*message.request);
+      status != nullptr && status->spec.is_shed &&
+      (message.request_id & kPendingReleaseFlag) != 0) {
+    PendingReleaseRequest pending{status->spec, static_cast<uint32_t>(message.request_id)};
+    pending.spec.is_shed = false;
+    message.request = pending;
+  } else if (send != nullptr && frame.descriptor) {
     auto payload =
         AdoptPayload(std::move(*frame.descriptor), file_offset, size, uid, descriptor_token);
     if (!payload) {

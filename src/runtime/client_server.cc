@@ -187,7 +187,8 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   if (!message) return tl::unexpected(message.error());
   const RequestHandle handle{connection.id, message->request_id};
   Result<ClientRequest>& request = message->request;
-  if (request && IsContinuation(*request)) {
+  if (request &&
+      (IsContinuation(*request) || std::holds_alternative<PendingReleaseRequest>(*request))) {
     // A StopRequest finishes the gather or the service that it names.
     if (std::holds_alternative<StopRequest>(*request)) {
       const auto stopped = connection.requests.find(handle.request_id);

@@ -21,10 +21,13 @@ CoflowSpec MakeSpec(HostId lead, Duration timeout = 100ms, bool finish_late = fa
 }
 
 struct RecordingTransport final : SessionTransport {
-  void SendRequest(uint64_t request_id, const ClientRequest& /*request*/) override {
+  void SendRequest(uint64_t request_id, const ClientRequest& request) override {
+    if (const auto* pending = std::get_if<PendingReleaseRequest>(&request))
+      return pending_flow_counts.push_back(pending->flow_count);
     sent_ids.push_back(request_id);
   }
   std::vector<uint64_t> sent_ids;
+  std::vector<uint32_t> pending_flow_counts;
 };
 
 class SessionTest : public testing::Test {
@@ -125,6 +128,46 @@ TEST_F(SessionTest, ReleaseDependsOnAReadThatIsAbandonedLater) {
   session_.HandleReply(kStart, read_id, Error{ErrorCode::kUnavailable, "not yet"});
   EXPECT_THAT(TakeReplies(), ElementsAre("unavailable", "unavailable"));
   EXPECT_THAT(transport_.sent_ids, ElementsAre(read_id, later_release_id));
+}
+
+TEST_F(SessionTest, NodeKnowsOfADeferredReleaseUntilItsResult) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const auto take_flow_counts = [&] { return std::exchange(transport_.pending_flow_counts, {}); };
+  const uint64_t read_id = Submit(ReadRequest{spec});
+  const uint64_t release_id = Submit(ReleaseRequest{spec, {3, 4}});
+  EXPECT_THAT(take_flow_counts(), ElementsAre(2));
+  session_.HandleDisconnect(kStart);
+  session_.HandleConnect(kStart);
+  EXPECT_THAT(take_flow_counts(), ElementsAre(2));
+  const uint64_t failing_read_id = Submit(ReadRequest{spec});
+  Submit(ReleaseRequest{spec});
+  session_.HandleReply(kStart, read_id, FlowData{});
+  EXPECT_THAT(take_flow_counts(), ElementsAre(kMaxFlowCount));
+  session_.HandleReply(kStart, failing_read_id, Error{ErrorCode::kUnavailable, "not yet"});
+  session_.HandleReply(kStart, release_id, Done{});
+  EXPECT_THAT(take_flow_counts(), ElementsAre(2, 0));
+}
+
+TEST_F(SessionTest, ListWaitsForAnEarlierDeferredReleaseOfAnEndedCoflow) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const ReportList ended{{{.spec = spec, .age = 1s}}};
+  const uint64_t read_id = Submit(ReadRequest{spec});
+  const uint64_t earlier_list_id = Submit(ListRequest{});
+  const uint64_t release_id = Submit(ReleaseRequest{spec});
+  session_.HandleReply(kStart, earlier_list_id, ended);
+  session_.HandleReply(kStart, Submit(ListRequest{}), ReportList{{{.spec = spec}}});
+  EXPECT_THAT(TakeReplies(), ElementsAre("done", "done"));
+
+  const uint64_t list_id = Submit(ListRequest{});
+  transport_.sent_ids.clear();
+  session_.HandleReply(kStart, read_id, FlowData{});
+  session_.HandleReply(kStart, list_id, ended);
+  EXPECT_THAT(transport_.sent_ids, ElementsAre(release_id));
+  session_.HandleReply(kStart, release_id, Done{});
+  EXPECT_THAT(transport_.sent_ids, ElementsAre(release_id, list_id));
+  EXPECT_EQ(session_.GetRequestCount(), 1);
+  session_.HandleReply(kStart, list_id, ReportList{});
+  EXPECT_EQ(session_.GetRequestCount(), 0);
 }
 
 TEST_F(SessionTest, DeferredReleaseThatHasFailedIsNeverSent) {

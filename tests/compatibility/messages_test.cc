@@ -236,6 +236,12 @@ TEST(ReleasedMessagesTest, ClientRequests) {
   ExpectRequest(ListRequest{{.id = 4711}}, "0a00000002c8010701e72400000000");
 }
 
+TEST(ReleasedMessagesTest, PendingReleaseIsTheStatusRequestOfAShedCoflow) {
+  ExpectRequest(
+      PendingReleaseRequest{kSpec, 5},
+      "260000000285808080808080801006e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050411");
+}
+
 TEST(ReleasedMessagesTest, ClientReplies) {
   const StatusUpdate update{.status = Status::kMissed,
                             .at_risk = true,

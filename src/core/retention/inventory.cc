@@ -62,13 +62,13 @@ bool Inventory::IsKnown(CoflowKey key) const {
   return holding != nullptr && holding->state != HoldingState::kRestored;
 }
 
-std::optional<Error> Inventory::GetRefusal(uint32_t owner_uid) const {
+std::optional<Error> Inventory::GetRefusal(uint32_t owner_uid, StorageRefund refund) const {
   if (auto error = facts_.GetWriteError()) return error;
   if (auto error = log_.GetStore().GetFlowWriteError()) return error;
   const NodeOptions& options = services_.options;
   const uint64_t max_count = kIdleCoflowMultiple * options.max_coflow_count;
   const auto check = [&](const Usage& usage, double share) -> std::optional<Error> {
-    if (static_cast<double>(usage.byte_count) <
+    if (static_cast<double>(usage.byte_count) - static_cast<double>(refund.byte_count) <
             share * static_cast<double>(options.storage_quota_bytes) &&
         static_cast<double>(usage.holding_count) < share * static_cast<double>(max_count)) {
       return std::nullopt;
@@ -119,11 +119,19 @@ void Inventory::SetFlowCharge(Holding& holding, uint64_t flow_count) {
   usage_[holding.spec.owner_uid].flow_count += change;
 }
 
+bool Inventory::HasRoomForBytes(uint32_t owner_uid, uint64_t size, StorageRefund refund) const {
+  const NodeOptions& options = services_.options;
+  const auto found = usage_.find(owner_uid);
+  const uint64_t user_bytes = found == usage_.end() ? 0 : found->second.byte_count;
+  return services_.metrics.stored_bytes + size <= options.storage_quota_bytes + refund.byte_count &&
+         user_bytes + size <=
+             GetUserLimit(options, options.storage_quota_bytes) + refund.byte_count;
+}
+
 Result<> Inventory::ChargeBytes(Holding& holding, uint64_t size) {
   const NodeOptions& options = services_.options;
   const uint64_t quota = options.storage_quota_bytes;
-  if (services_.metrics.stored_bytes + size > quota ||
-      usage_[holding.spec.owner_uid].byte_count + size > GetUserLimit(options, quota)) {
+  if (!HasRoomForBytes(holding.spec.owner_uid, size, {})) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "a flow of {} bytes exceeds what is left of storage_quota_bytes {}, or of "
                      "user_quota_share {} of it for uid {}",

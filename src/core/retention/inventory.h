@@ -96,6 +96,14 @@ struct Holding {
 
 using HoldingRef = std::shared_ptr<Holding>;
 
+// A part of one user's charges, which a check of the quotas can treat as released.
+struct StorageRefund {
+  uint64_t byte_count = 0;
+  uint64_t flow_count = 0;
+
+  bool operator==(const StorageRefund&) const = default;
+};
+
 class Inventory {
  public:
   Inventory(NodeServices& services, LogWriter& log, FactLog& facts, PeerMonitor& holder_monitor)
@@ -108,11 +116,12 @@ class Inventory {
   [[nodiscard]] bool IsKnown(CoflowKey key) const;
 
   // The cause, if this host cannot take another coflow of this user.
-  [[nodiscard]] std::optional<Error> GetRefusal(uint32_t owner_uid) const;
+  [[nodiscard]] std::optional<Error> GetRefusal(uint32_t owner_uid, StorageRefund refund) const;
   [[nodiscard]] bool HasRoomForHolding(uint32_t owner_uid) const;
   // The cause, if the manifests cannot take `flow_count` more flows of this user.
   [[nodiscard]] std::optional<Error> GetManifestRefusal(uint32_t owner_uid,
                                                         size_t flow_count) const;
+  [[nodiscard]] bool HasRoomForBytes(uint32_t owner_uid, uint64_t size, StorageRefund refund) const;
   // Reserves storage for a flow that is about to be received.
   Result<> ChargeBytes(Holding& holding, uint64_t size);
   void RefundBytes(Holding& holding, uint64_t size) {

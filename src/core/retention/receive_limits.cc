@@ -4,16 +4,18 @@
 
 namespace coflow {
 
-std::optional<Error> ReceiveLimits::GetRefusal(const CoflowSpec& spec, size_t flow_count) const {
+std::optional<Error> ReceiveLimits::GetRefusal(const CoflowSpec& spec, size_t flow_count,
+                                               StorageRefund refund) const {
   // The list of a coflow that this host opened can arrive just after the drain has begun.
   if (is_draining_ && (flow_count == 0 || spec.lead != options_.host)) {
     return MakeError(ErrorCode::kUnavailable, "host {} is draining", options_.host).value();
   }
-  if (auto error = GetListRefusal(spec.owner_uid, flow_count)) return error;
-  return inventory_.GetRefusal(spec.owner_uid);
+  if (auto error = GetListRefusal(spec.owner_uid, flow_count, refund)) return error;
+  return inventory_.GetRefusal(spec.owner_uid, refund);
 }
 
-std::optional<Error> ReceiveLimits::GetListRefusal(uint32_t owner_uid, size_t flow_count) const {
+std::optional<Error> ReceiveLimits::GetListRefusal(uint32_t owner_uid, size_t flow_count,
+                                                   StorageRefund refund) const {
   if (flow_count == 0) return std::nullopt;
   const auto found = flow_counts_.find(owner_uid);
   const size_t user_count = found == flow_counts_.end() ? 0 : found->second;
@@ -27,7 +29,8 @@ std::optional<Error> ReceiveLimits::GetListRefusal(uint32_t owner_uid, size_t fl
                options_.max_flow_count, options_.user_quota_share)
         .value();
   }
-  return inventory_.GetManifestRefusal(owner_uid, flow_count);
+  return inventory_.GetManifestRefusal(owner_uid,
+                                       flow_count - std::min(flow_count, refund.flow_count));
 }
 
 bool ReceiveLimits::HasRoomForEntry(CoflowKey key, uint32_t owner_uid) const {
@@ -43,6 +46,7 @@ void ReceiveLimits::AddEntry(CoflowKey key, uint32_t owner_uid) {
 }
 
 void ReceiveLimits::RemoveEntry(CoflowKey key) {
+  waiting_keys_.erase(key);
   const auto entry = entry_owners_.extract(key);
   if (entry && --entry_counts_[entry.mapped()] == 0) entry_counts_.erase(entry.mapped());
 }

@@ -55,6 +55,12 @@ void ReceivedCoflow::TakeWaitingOffers() {
   }
 }
 
+void ReceivedCoflow::RetryOffers() {
+  if (!IsStoring()) return;
+  offer_cursor_ = WaitingOffers::Key();
+  timer_.SetIfEarlier(services_.now);
+}
+
 // The list of a bulk coflow may have grown by a move of which this host has not heard.
 void ReceivedCoflow::HandleUnlistedOffer(HostId peer, const OfferFrame& frame) {
   const Attempt& attempt = frame.attempt;
@@ -99,7 +105,11 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
   if (flow->state == InboundFlowState::kExpected) {
     if (const auto charged = layers_.inventory.ChargeBytes(*holding_, attempt.size); !charged) {
       HoldOffer(peer, frame);
-      return Refuse(charged.error());
+      if (!layers_.inventory.HasRoomForBytes(view_->spec.owner_uid, attempt.size,
+                                             GetPendingRefund()))
+        return Refuse(charged.error());
+      limits_.GetWaitingKeys().insert(GetKey());
+      return SendReceipt(peer, attempt.flow_id, attempt.checksum, AttemptResult::kPending);
     }
     StartAttempt(*flow, frame);
   }

@@ -62,6 +62,19 @@ void ReceivedCoflow::AwaitLongerList() {
   view_->host_state.synced_flow_count = 0;
 }
 
+StorageRefund ReceivedCoflow::GetPendingRefund() const {
+  return limits_.GetPendingReleases().GetRefund(view_->spec.owner_uid);
+}
+
+std::optional<Error> ReceivedCoflow::GetRefusal(const FlowListFrame& frame,
+                                                StorageRefund refund) const {
+  if (holding_)
+    return limits_.GetListRefusal(frame.spec.owner_uid, frame.flow_count - listed_count_, refund);
+  // A holding of an earlier incarnation was admitted then.
+  if (layers_.inventory.FindHolding(GetKey()) != nullptr) return std::nullopt;
+  return limits_.GetRefusal(frame.spec, frame.flow_count, refund);
+}
+
 void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
   SetSpec(frame.spec);
   view_->MergeOutcome(frame.outcome, frame.time_left);
@@ -81,14 +94,11 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     return RequestList(frame.spec);
   }
   if (frame.flow_count > listed_count_) {
-    // A holding of an earlier incarnation was admitted then.
-    std::optional<Error> refusal;
-    if (holding_) {
-      refusal = limits_.GetListRefusal(frame.spec.owner_uid, frame.flow_count - listed_count_);
-    } else if (inventory.FindHolding(GetKey()) == nullptr) {
-      refusal = limits_.GetRefusal(frame.spec, frame.flow_count);
+    if (const auto refusal = GetRefusal(frame, {})) {
+      if (GetRefusal(frame, GetPendingRefund())) return Refuse(*refusal);
+      host_state.list_index = flows_.size();
+      return view_->QueryLeadAfter(layers_.timing.GetRetransmissionTimeout());
     }
-    if (refusal) return Refuse(*refusal);
     HoldingRef holding =
         inventory.OpenHolding(frame.spec, GetKey(), frame.flow_count, /*is_first_list=*/!holding_);
     if (!holding) return;

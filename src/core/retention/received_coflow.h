@@ -74,6 +74,8 @@ class ReceivedCoflow final : public InboundGroup {
   void RequestList(const CoflowSpec& spec);
   void HandleList(const FlowListFrame& frame);
   void HandleOffer(HostId peer, const OfferFrame& frame);
+  // Call when a pending release has been made or withdrawn.
+  void RetryOffers();
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, FlowId flow_id);
   void ConfirmCopy(HostId peer, const Attempt& attempt);
@@ -125,6 +127,9 @@ class ReceivedCoflow final : public InboundGroup {
            view_->GetState() < ViewState::kLeadSilent;
   }
   Flow* FindFlow(FlowId flow_id);
+  [[nodiscard]] StorageRefund GetPendingRefund() const;
+  [[nodiscard]] std::optional<Error> GetRefusal(const FlowListFrame& frame,
+                                                StorageRefund refund) const;
   void SetSpec(const CoflowSpec& spec);
   // Flows were moved to this host, so it no longer reports its manifest as complete.
   void AwaitLongerList();

@@ -163,6 +163,13 @@ void Receiver::HandleChange(CoflowKey key) {
   UpdateCoflow(key, [](ReceivedCoflow& coflow) { coflow.HandleChange(); });
 }
 
+void Receiver::RetryOffers() {
+  if (!limits_.GetPendingReleases().TakeRefundChange()) return;
+  for (const CoflowKey key : std::exchange(limits_.GetWaitingKeys(), {})) {
+    if (ReceivedCoflow* coflow = FindCoflow(key)) coflow->RetryOffers();
+  }
+}
+
 void Receiver::HandleRecovery() {
   for (const auto& [key, coflow] : coflows_) layers_.inventory.NoteChange(key);
 }

@@ -30,6 +30,8 @@ class Receiver {
   // Call after each Poll of the ingress port.
   void HandlePortEvents();
 
+  // Retries the Offers that wait for a pending release, if one has been made or withdrawn.
+  void RetryOffers();
   ReceiveLimits& GetLimits() { return limits_; }
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return coflows_.contains(key); }
   void Describe(CoflowListing& listing) const;

@@ -514,6 +514,10 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
         const ViewRef view = GetView(release.spec);
         readers_.HandleRelease(handle, std::move(release), view);
       },
+      [&](PendingReleaseRequest& pending) {
+        receiver_.GetLimits().GetPendingReleases().SetFlowCount(
+            handle.client, ComputeKey(pending.spec), pending.flow_count);
+      },
       [&](MoveRequest& move) {
         lead_.MoveReceiver(
             move.spec, {move.from_host, move.to_host}, [&environment, handle](Result<> moved) {
@@ -532,7 +536,9 @@ void StoredCoflows::HandleOpen(RequestHandle handle, OpenRequest request) {
   // The watch can learn the outcome from this host's holding, or give up, during the recovery.
   const bool is_watching = watch && lead_.AwaitsRecovery(spec);
   if (is_watching) watchers_.AddRequest(handle, Watchers::Kind::kWatch, GetView(spec));
-  lead_.Open(std::move(request), receiver_.GetLimits().GetRefusal(spec, 0),
+  ReceiveLimits& limits = receiver_.GetLimits();
+  lead_.Open(std::move(request),
+             limits.GetRefusal(spec, 0, limits.GetPendingReleases().GetRefund(spec.owner_uid)),
              [this, handle, spec, watch, is_watching](Result<> opened) {
                // The lead forgets a coflow that has ended, and an Open of it has nothing to do.
                if (!opened && opened.error().code == ErrorCode::kOutcomeUnknown) {
@@ -601,6 +607,7 @@ void StoredCoflows::HandleDisconnect(ClientId client) {
   watchers_.HandleDisconnect(client);
   shedder_.HandleDisconnect(client);
   readers_.HandleDisconnect(client);
+  receiver_.GetLimits().GetPendingReleases().HandleDisconnect(client);
 }
 
 void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
@@ -640,6 +647,7 @@ bool StoredCoflows::PropagateChanges() {
       search_.HandleChange(*holding);
       scrubber_.HandleChange(*holding);
     }
+    receiver_.GetLimits().GetPendingReleases().HandleChange(key);
     receiver_.HandleChange(key);
     outcome_search_.HandleChange(key);
     readers_.NoteChange(key);
@@ -661,6 +669,7 @@ bool StoredCoflows::AnswerClients() {
   lead_.RecordOutcomes();
   shedder_.SendLimits();
   watchers_.SendUpdates();
+  receiver_.RetryOffers();
   return readers_.AnswerRequests();
 }
 
