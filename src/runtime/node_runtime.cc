@@ -166,6 +166,12 @@ Result<> NodeRuntime::OpenClientSocket() {
   options.max_connection_count = std::min(options.max_connection_count, descriptor_limit / 4);
   options.max_payload_descriptor_count =
       std::min(options.max_payload_descriptor_count, descriptor_limit / 4);
+  // The node can pass all the calls that it holds to one client before that reads the first.
+  const auto node_options = BuildNodeOptions(config_, host_.id);
+  if (!node_options) return tl::unexpected(node_options.error());
+  const uint64_t call_bytes = std::min(node_options->memory_quota_bytes, UINT64_MAX / 2);
+  options.disconnect_bytes += call_bytes;
+  options.max_gather_reply_bytes += call_bytes;
   clients_.emplace(options, std::move(*listener), epoll_descriptor_,
                    static_cast<RequestHandler&>(*this));
   return {};

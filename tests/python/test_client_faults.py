@@ -423,3 +423,12 @@ def test_close_fails_a_serve_that_waits_for_its_daemon(cluster):
             await asyncio.wait_for(serve, 20)
 
     asyncio.run(serve_and_close())
+
+
+def test_calls_within_a_large_memory_quota_keep_the_connection(cluster, cluster_directory, lead):
+    cluster_file = cluster_directory / "cluster.toml"
+    cluster_file.write_text(f"memory_quota_bytes = {4 << 30}\n{cluster_file.read_text()}")
+    cluster.restart_host(1)
+    with coflow.Client(cluster.get_socket_path(1)) as server:
+        server.serve("test", lambda request: b"reply", concurrency=512)
+        assert lead.gather("test", [1] * 400, bytes(1 << 20), timeout=60).wait().reply_count == 400
