@@ -439,7 +439,7 @@ Time ClientServer::Flush() {
 
 void ClientServer::AnnounceRestart() {
   for (const auto& [id, connection] : connections_) {
-    if (connection->job || connection->has_failed || !connection->has_hello) continue;
+    if (connection->job || connection->has_failed) continue;
     ipc::WriteReply(connection->output.writer, kRestartNoticeId, Done{});
     connection->output.Flush(connection->socket->Get());
   }

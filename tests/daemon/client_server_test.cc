@@ -69,6 +69,18 @@ TEST_F(ClientServerLimitTest, LargeUnreadRepliesKeepTheConnection) {
   EXPECT_EQ(server_.GetConnectionCount(), 1);
 }
 
+TEST_F(ClientServerLimitTest, RestartIsAnnouncedBeforeTheClientsHelloIsRead) {
+  RunIteration();
+  server_.AnnounceRestart();
+  std::array<std::byte, 256> scratch{};
+  std::vector<uint64_t> reply_ids;
+  EXPECT_TRUE(ipc::FrameReader().Receive(socket_.Get(), scratch, [&](ipc::Frame& frame) {
+    if (const auto message = ipc::DecodeReply(frame)) reply_ids.push_back(message->request_id);
+    return Result<>();
+  }));
+  EXPECT_THAT(reply_ids, testing::ElementsAre(kRestartNoticeId));
+}
+
 TEST_F(ClientServerLimitTest, RefusesClientsUntilItHasReadItsClockOffset) {
 #ifdef __has_feature
 #if __has_feature(undefined_behavior_sanitizer)
