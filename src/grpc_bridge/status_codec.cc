@@ -14,8 +14,8 @@ namespace {
 
 constexpr std::string_view kStatusPrefix = "gRPC status ";
 constexpr size_t kMaxInlineStatusBytes = 256;  // Fits in a datagram of the smallest MTU.
-// The shard's bridge limits each status to 64 KiB.
-constexpr size_t kMaxLongStatusCount = 1024;
+// Holds 1,024 of the largest statuses, whose details are 64 KiB before their encoding.
+constexpr size_t kMaxLongStatusBytes = 96 << 20;
 // A bridge fetches a status at once. A library's caller, or one that has failed over, never does.
 constexpr Duration kFetchTimeout = std::chrono::seconds(5);
 
@@ -133,13 +133,17 @@ Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_ui
   std::string text = FormatGrpcStatus(status, details.empty() ? "" : " details=" + details);
   if (text.size() > kMaxInlineStatusBytes) {
     const std::lock_guard lock(mutex_);
-    if (long_statuses_.size() == kMaxLongStatusCount) {
+    long_status_bytes_ += text.size();
+    while (!long_statuses_.empty() &&
+           (long_status_bytes_ > kMaxLongStatusBytes ||
+            long_statuses_.front().deadline < Clock::now() - kFetchTimeout)) {
+      long_status_bytes_ -= long_statuses_.front().text.GetText().size();
       long_statuses_.pop_front();
       ++first_index_;
     }
     const uint64_t index = first_index_ + long_statuses_.size();
     long_statuses_.push_back(
-        {caller_uid, std::move(text), std::min(deadline, Clock::now() + kFetchTimeout)});
+        {caller_uid, std::move(text), deadline, std::min(deadline, Clock::now() + kFetchTimeout)});
     text = FormatGrpcStatus(status, fmt::format(" id={}.{}", process_id_, index))
                .substr(0, kMaxInlineStatusBytes);
   }

@@ -50,6 +50,7 @@ class StatusEncoder {
   struct LongStatus {
     uint32_t caller_uid = 0;
     Buffer text;
+    Time deadline;        // Of its call.
     Time fetch_deadline;  // Time::min() once it has been fetched.
   };
 
@@ -58,6 +59,7 @@ class StatusEncoder {
   std::condition_variable status_fetched_;
   std::deque<LongStatus> long_statuses_;  // Their indexes are consecutive.
   uint64_t first_index_ = 0;
+  size_t long_status_bytes_ = 0;
 };
 
 }  // namespace coflow

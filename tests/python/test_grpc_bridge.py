@@ -496,6 +496,19 @@ def test_stopping_bridge_delivers_a_long_status(deployment: Deployment) -> None:
     assert read_stream(stream)[0][0].error.details == details
 
 
+def test_many_long_statuses_wait_for_their_fetch(
+    deployment: Deployment, lead: coflow.Client
+) -> None:
+    message = "m" * 300
+    deployment.backends[1].handler = make_failing_handler(Code.ABORTED, message, b"", [])
+    metadata = {"coflow-grpc-method": METHOD}
+    replies = list(lead.gather("search", [1] * 1100, timeout=60, metadata=metadata))
+    assert len(replies) == 1100
+    process_id, index = str(replies[0].error).split("id=")[1].split(":")[0].split(".")
+    (fetched,) = lead.gather(f"grpc-status#{process_id}", [1], index.encode(), timeout=60)
+    assert fetched.error is None and bytes(fetched.payload).endswith(message.encode())
+
+
 def test_oversized_status_fails_only_its_own_call(deployment: Deployment) -> None:
     handler = deployment.backends[1].handler = BlockingHandler()
     stream = deployment.start_gather([[1]], request=b"query")

@@ -1,0 +1,17 @@
+# K950: In a burst, long gRPC statuses lost their details
+
+Status: fixed
+Severity: other
+
+**Found by** the independent, model-run test of the clients.
+
+**Symptom.** With the aggregator's bridge paused for 4 s, 970 of 2,000 statuses arrived truncated, 35 s before the deadline (N5).
+
+**Cause.** A shard's bridge kept only its latest 1,024 long statuses, whatever their size.
+
+**Fix.** It keeps each until 5 s after its deadline, within 96 MiB. That is about 200,000 statuses of this size, or 1,024 of the largest.
+The manual lists the limit.
+
+**Cost.** A bridge can use that much memory with small statuses too.
+
+**Tests.** `test_many_long_statuses_wait_for_their_fetch` fails without the fix. Script: `connectors/grpc_status_lost_in_burst`.
