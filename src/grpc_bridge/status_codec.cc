@@ -9,10 +9,11 @@
 #include <algorithm>
 #include <random>
 
+#include "base/long_status.h"
+
 namespace coflow {
 namespace {
 
-constexpr std::string_view kStatusPrefix = "gRPC status ";
 constexpr size_t kMaxInlineStatusBytes = 256;  // Fits in a datagram of the smallest MTU.
 // Holds 1,024 of the largest statuses, whose details are 64 KiB before their encoding.
 constexpr size_t kMaxLongStatusBytes = 96 << 20;
@@ -81,15 +82,15 @@ grpc::StatusCode ConvertToStatusCode(ErrorCode code) {
 }
 
 std::string FormatGrpcStatus(const grpc::Status& status, std::string_view attribute) {
-  return fmt::format("{}{}{}: {}", kStatusPrefix, static_cast<int>(status.error_code()), attribute,
-                     status.error_message());
+  return fmt::format("{}{}{}: {}", kGrpcStatusPrefix, static_cast<int>(status.error_code()),
+                     attribute, status.error_message());
 }
 
 std::optional<DecodedStatus> ParseGrpcStatus(absl::string_view text) {
   const size_t header_end = text.find(": ");
   absl::string_view header = text.substr(0, header_end);
   if (header_end == absl::string_view::npos ||
-      !absl::ConsumePrefix(&header, std::string(kStatusPrefix))) {
+      !absl::ConsumePrefix(&header, std::string(kGrpcStatusPrefix))) {
     return std::nullopt;
   }
   std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(header, ' ');
@@ -115,7 +116,7 @@ std::optional<DecodedStatus> ParseGrpcStatus(absl::string_view text) {
 }  // namespace
 
 std::string GetStatusServiceName(uint64_t process_id) {
-  return fmt::format("grpc-status#{}", process_id);
+  return fmt::format("{}{}", kStatusServicePrefix, process_id);
 }
 
 DecodedStatus DecodeStatus(const Error& error) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/long_status.h"
 
 namespace coflow {
 namespace {
@@ -199,9 +200,12 @@ void CallServer::RespondToRetry(Call& call) {
 
 Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time deadline,
                                     PayloadRef& payload) {
-  if (is_draining_)
-    return MakeError(ErrorCode::kUnavailable, "host {} is draining", services_.options.host);
   const RequestBody& body = *frame.body;
+  // The fetch of a long status is no new work, but the rest of an earlier call's answer.
+  const bool is_fetch = AsText(body.service).starts_with(kStatusServicePrefix);
+  if (is_draining_ && !is_fetch)
+    return MakeError(ErrorCode::kUnavailable, "host {} is draining", services_.options.host);
+  if (is_fetch && expected_fetch_count_ > 0) --expected_fetch_count_;
   const Result<Service*> service =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
   if (!service) return tl::unexpected(service.error());
@@ -311,6 +315,7 @@ bool CallServer::IsIdle(const Call& call) const {
 }
 
 bool CallServer::HasUnfinishedCalls() {
+  if (expected_fetch_count_ > 0) return true;
   return std::ranges::any_of(calls_, [&](const auto& entry) { return IsUnfinished(entry.second); });
 }
 
@@ -420,6 +425,13 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   if (services_.now >= call.deadline) return FinishCall(call, CallState::kCancelled);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) {
+    if (IsTruncatedStatus(reply.error().message)) {
+      // A bridge fetches it at once. A library's caller, or one that has failed over, never does.
+      constexpr Duration kFetchTimeout = 1s;
+      ++expected_fetch_count_;
+      fetch_timer_.Set(std::max(std::min(call.deadline, services_.now + kFetchTimeout),
+                                fetch_timer_.IsSet() ? fetch_timer_.GetTime() : services_.now));
+    }
     FailCall(call, reply.error());
     if (answer.is_declined) EraseCall(call);
     return;

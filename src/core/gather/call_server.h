@@ -110,6 +110,8 @@ class CallServer {
   UserCounts unanswered_bytes_{"bytes of unanswered calls"};  // A part of `memory_bytes_`.
   bool is_draining_ = false;
   Timer expiry_timer_;
+  size_t expected_fetch_count_ = 0;  // See IsTruncatedStatus.
+  Timer fetch_timer_{services_.timers, [this] { expected_fetch_count_ = 0; }};
 };
 
 }  // namespace coflow
