@@ -11,7 +11,8 @@ without an error.
 **Cause.** Since the fix of K840, the `Release` waits in the library, which could not tell an abandoned `Read` from one
 whose flows the job still needs. Sending it at `close` would lose those.
 
-**Fix.** The Python package tells the library when the wait for a `read` is cancelled or interrupted. A `ReadAsync` with a null
+**Fix.** The Python package tells the library when the wait for a `read` is cancelled or interrupted, or when a Dask worker gives it up
+(`test_release_after_a_failed_wait_for_a_read_survives_close`). A `ReadAsync` with a null
 callback is abandoned from the start. A later `Release` goes to the daemon at once. One that was issued before the cancellation still
 depends on the `Read`; otherwise Ctrl-C would bring K840 back.
 

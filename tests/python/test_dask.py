@@ -1158,6 +1158,23 @@ def test_late_open_of_an_earlier_attempt_keeps_the_coflows(lead, tmp_path, monke
     assert lead.get_status(spec).status == "missed"
 
 
+def test_release_after_a_failed_wait_for_a_read_survives_close(cluster, lead, senders, monkeypatch):
+    def fail_check(monitor):
+        raise coflow.ResourceExhaustedError("the disk is full")
+
+    spec = lead.create_spec(1, [0], timeout=120)
+    lead.open(spec, [0])
+    monkeypatch.setattr(coflow.dask._inbox.DaemonMonitor, "check_daemon", fail_check)
+    with coflow.Client(cluster.get_socket_path(0)) as client:
+        monkeypatch.setattr(coflow.dask._connection, "_client", client)
+        with pytest.raises(coflow.ResourceExhaustedError):
+            coflow.dask._inbox._read_coflow(spec, 1, time.monotonic() + 120)
+        client.release_lazily(spec)
+    senders[0].send(spec, 0, b"row").wait()
+    with pytest.raises(coflow.NotFoundError):
+        wait_until(lambda: not lead.read(spec).flows, timeout=30)
+
+
 def fill_disk(socket_path):
     """Sends AdminCommand::kSetDiskFaults; see src/ipc."""
     arguments = b'{"is_full": true}'

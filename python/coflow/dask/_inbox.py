@@ -58,12 +58,14 @@ def _discard_coflow(spec: Spec) -> None:
 def _read_coflow(spec: Spec, flow_count: int, deadline: float) -> ReadResult:
     operation, decode = get_coflow_client()._start_read(spec, range(flow_count), use_readers=True)
     monitor = DaemonMonitor(needs_storage=True, deadline=deadline)
-    while True:
-        try:
-            return decode(wait_for_reply(operation, timeout=CHECK_INTERVAL_SECONDS))
-        except TimeoutError:
-            pass
-        monitor.check_daemon()
+    try:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                return decode(wait_for_reply(operation, timeout=CHECK_INTERVAL_SECONDS))
+            monitor.check_daemon()
+    except BaseException:
+        operation.abandon()
+        raise
 
 
 class Inbox:
