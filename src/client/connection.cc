@@ -330,7 +330,7 @@ void DaemonConnection::AcceptSubmissions() {
     if (std::holds_alternative<StopRequest>(*request)) {
       session_.Stop(time, request_id);
     } else {
-      session_.Submit(time, request_id, std::move(*request), std::move(handler));
+      session_.Submit(time, request_id, std::move(*request), std::move(handler), was_sent);
     }
     was_submission_sent_ = false;
     backlog_bytes_ -= estimated_bytes;

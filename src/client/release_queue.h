@@ -18,11 +18,11 @@ namespace coflow {
 class ReleaseQueue {
  public:
   // Returns true if the Read must wait, so that it does not overtake a deferred Release.
-  bool AddRead(const CoflowSpec& spec, uint64_t request_id) {
+  bool AddRead(const CoflowSpec& spec, uint64_t request_id, bool can_wait) {
     const Entry read{GetIdentity(spec), request_id};
     reads_.insert(read);
     awaited_reads_.insert(read);
-    return HasEarlierEntry(deferred_, read) && deferred_.insert(read).second;
+    return can_wait && HasEarlierEntry(deferred_, read) && deferred_.insert(read).second;
   }
   // Returns false if the Release need not wait.
   bool DeferRelease(const CoflowSpec& spec, uint64_t request_id) {

@@ -75,7 +75,7 @@ uint64_t ClientSession::Submit(Time now, ClientRequest request, ReplyHandler han
 }
 
 void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
-                           ReplyHandler handler) {
+                           ReplyHandler handler, bool was_sent) {
   if (const auto* gather = std::get_if<GatherRequest>(&request)) {
     const Time notice_time =
         ComputeNoticeTime(now, gather->timeout, gather->deadline, timer_lateness_);
@@ -110,9 +110,9 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
   if (const auto* read = std::get_if<ReadRequest>(&entry.request))
-    entry.is_deferred = release_queue_.AddRead(read->spec, request_id);
+    entry.is_deferred = release_queue_.AddRead(read->spec, request_id, /*can_wait=*/!was_sent);
   if (const auto* release = std::get_if<ReleaseRequest>(&entry.request);
-      release != nullptr && release_queue_.DeferRelease(release->spec, request_id)) {
+      release != nullptr && !was_sent && release_queue_.DeferRelease(release->spec, request_id)) {
     entry.is_deferred = true;
     release_queue_.AddPendingRelease(
         release->spec, request_id,

@@ -47,8 +47,10 @@ class ClientSession {
   // AnswerRequest or a DeferRequest has no reply and needs no handler.
   uint64_t Submit(Time now, ClientRequest request, ReplyHandler handler);
   // The same for a driver that chooses all ids itself. They must be nonzero and unique, except that
-  // a RetireRequest has the id of its service.
-  void Submit(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler);
+  // a RetireRequest has the id of its service. With `was_sent`, the driver has already written the
+  // request, so it cannot be deferred.
+  void Submit(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler,
+              bool was_sent = false);
   // Cancels a gather, unregisters a service, or abandons a Read; see ReleaseQueue::AbandonRead.
   // Ignores any other `request_id`.
   void Stop(Time now, uint64_t request_id);

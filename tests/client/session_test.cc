@@ -170,6 +170,17 @@ TEST_F(SessionTest, ListWaitsForAnEarlierDeferredReleaseOfAnEndedCoflow) {
   EXPECT_EQ(session_.GetRequestCount(), 0);
 }
 
+TEST_F(SessionTest, ReleaseThatTheDriverHasWrittenIsNotSentAgainAfterARead) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const uint64_t read_id = Submit(ReadRequest{spec});
+  session_.Submit(
+      kStart, read_id + 1, ReleaseRequest{spec}, [](const NodeReply& /*reply*/) {},
+      /*was_sent=*/true);
+  transport_.sent_ids.clear();
+  session_.HandleReply(kStart, read_id, Error{ErrorCode::kNotFound, "released"});
+  EXPECT_THAT(transport_.sent_ids, IsEmpty());
+}
+
 TEST_F(SessionTest, DeferredReleaseThatHasFailedIsNeverSent) {
   const CoflowSpec spec = MakeSpec(kLocalHost, 60s);
   const uint64_t first_read_id = Submit(ReadRequest{spec});
