@@ -1,6 +1,8 @@
 # K13: A remote watch that starts near the deadline gets its notice late
 
 Status: partly fixed
+Severity: other
+Remaining: A job's first watch of a lead's coflows is still told late if it starts near the deadline and its own daemon is stopped, or within half of a guard of it.
 
 **Found by** the checks of release 0.5.0.
 
@@ -10,10 +12,15 @@ Status: partly fixed
 raised no notice, so the watch waited for the library's timer.
 
 **Fix**: Such a node raises `at_risk` after half of a guard, which is 1.5 to 50 ms, unless the lead has responded.
+For a stopped daemon, the library estimates the deadline from the last update of an earlier watch of the same lead. It raises `at_risk` one
+guard before that, or after half of the time left if that is later.
 
-**What remains**: A watch whose own daemon is stopped has only the library's timer. The library cannot place the
+**Cost**: 24 bytes for each lead in the client.
+
+**What remains**: A job's first watch of a lead has only the library's timer if its own daemon is stopped. The library cannot place the
 deadline on its clock, so only an `at_risk` at the start of every remote watch would be in time, and that notice would
 carry no information. The same holds for a watch that starts within that half of a guard, or with a wrong reading.
 
-**Tests**: `LateWatchTest.NoticePrecedesTheDeadlineWithoutAReadingOfTheLeadsClock`.
+**Tests**: `LateWatchTest.NoticePrecedesTheDeadlineWithoutAReadingOfTheLeadsClock`,
+`SessionTest.EstimatesTheDeadlineOfALateWatchFromAnEarlierOne` and the script `status/second_late_watch_on_stopped_daemon`.
 `tests/reproductions/status/late_watch_on_stopped_daemon.py` shows what remains, and is expected to fail.

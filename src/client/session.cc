@@ -130,7 +130,7 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   } else if (is_lead_host) {
     RaiseAtRisk(entry);
   } else if (entry.watch) {
-    SetTimer(request_id, entry, ComputeNoticeTime(now, entry.latest_deadline - now, {}, {}));
+    StartFirstUpdateTimer(now, request_id, entry);
   }
   entry.was_sent = true;
   transport_.SendRequest(request_id, entry.request);
@@ -233,6 +233,8 @@ void ClientSession::HandleUpdate(Time now, RequestMap::iterator position, Status
   const CoflowSpec& spec = *FindSpec(entry.request);
   const bool is_first_deadline = !watch.deadline && update.deadline;
   watch.has_update = true;
+  if (update.deadline && !IsTerminal(update.status))
+    lead_clocks_.RecordDeadline(spec, *update.deadline);
   if (update.deadline) watch.deadline = update.deadline;
   update.deadline = watch.deadline;
 
@@ -375,6 +377,18 @@ void ClientSession::StartReconnectTimer(Time now, uint64_t request_id, Entry& en
   const Time start =
       IsWaitingForOutcome(entry.request) ? std::max(now, entry.latest_deadline) : now;
   SetTimer(request_id, entry, start + options_.reconnect_timeout);
+}
+
+// The node also estimates the deadline of a watch that starts late, but it may be stopped.
+void ClientSession::StartFirstUpdateTimer(Time now, uint64_t request_id, Entry& entry) {
+  const Duration timeout = entry.latest_deadline - now;
+  Time time = ComputeNoticeTime(now, timeout, {}, {});
+  if (const auto deadline = lead_clocks_.EstimateDeadline(*FindSpec(entry.request));
+      deadline && *deadline > now) {
+    time = std::min(
+        time, std::max(ComputeNoticeTime(now, timeout, deadline, {}), now + (*deadline - now) / 2));
+  }
+  SetTimer(request_id, entry, time);
 }
 
 void ClientSession::StartGuardTimer(uint64_t request_id, Entry& entry) {

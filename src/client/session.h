@@ -10,6 +10,7 @@
 
 #include "client/delivery.h"
 #include "client/gather_session.h"
+#include "client/lead_clocks.h"
 #include "client/release_queue.h"
 
 namespace coflow {
@@ -126,6 +127,7 @@ class ClientSession {
   void SendPendingRelease(const CoflowSpec& spec);
   void FailReleases(const CoflowSpec& spec, uint64_t read_id, ErrorCode code);
   void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);
+  void StartFirstUpdateTimer(Time now, uint64_t request_id, Entry& entry);
   void StartGuardTimer(uint64_t request_id, Entry& entry);
   void SetTimer(uint64_t request_id, Entry& entry, Time timeout);
   [[nodiscard]] std::vector<uint64_t> ListRequestIds() const;
@@ -137,6 +139,7 @@ class ClientSession {
   BootId daemon_boot_id_ = 0;
   uint64_t next_request_id_ = 1;
   TimerLateness timer_lateness_;
+  LeadClocks lead_clocks_;
   RequestMap requests_;
   ReleaseQueue release_queue_;
   // The ids of the ListRequests to repeat after a pending Release, by the id of that Release.

@@ -268,6 +268,20 @@ TEST_F(SessionTest, UsesTheDeadlineOfTheFirstUpdateOnAnotherHost) {
   EXPECT_THAT(TakeReplies(), ElementsAre("pending!"));
 }
 
+TEST_F(SessionTest, EstimatesTheDeadlineOfALateWatchFromAnEarlierOne) {
+  const uint64_t id = Submit(WatchRequest{MakeSpec(kOtherHost)});
+  SendUpdate(id, {.deadline = kStart + 60ms});
+  SendUpdate(id, {.status = Status::kComplete});
+  TakeReplies();
+  CoflowSpec spec = MakeSpec(kOtherHost, 2s);
+  const Time deadline = kStart + 2s - 40ms;
+  Submit(WatchRequest{spec}, deadline - 20ms);
+  ++spec.lead_boot_id;
+  Submit(WatchRequest{spec}, deadline - 20ms);
+  session_.Poll(deadline - 10ms);
+  EXPECT_THAT(TakeReplies(), ElementsAre("pending!"));
+}
+
 TEST_F(SessionTest, KeepsWatchingALateShuffle) {
   const CoflowSpec spec = MakeSpec(kLocalHost, 10s, true);
   const StatusUpdate missed{.status = Status::kMissed, .miss_reason = MissReason::kDeadline};

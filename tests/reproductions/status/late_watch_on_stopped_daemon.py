@@ -15,10 +15,14 @@ TIMEOUT = 2
 TIME_LEFT = 0.15
 
 
-def run_scenario(context):
+def run_scenario(context, has_earlier_watch=False):
     cluster = context.create_cluster(range(4))
     cluster.start_cluster()
     lead, observer = map(cluster.connect_client, (LEAD, OBSERVER))
+    if has_earlier_watch:
+        spec = lead.create_spec(2, [0], timeout=TIMEOUT)
+        lead.open(spec, [0])
+        observer.wait(spec)
     spec = lead.create_spec(1, [0], timeout=TIMEOUT)
     deadline = time.monotonic() + TIMEOUT
     lead.open(spec, [0])
@@ -41,4 +45,5 @@ def run_scenario(context):
     return delay < 0, f"the first notice came {delay * 1000:+.0f} ms from the deadline"
 
 
-run_reproduction(__doc__, run_scenario)
+if __name__ == "__main__":
+    run_reproduction(__doc__, run_scenario)
