@@ -12,19 +12,16 @@ constexpr int kStreamBatchFrameCount = 16;
 
 }  // namespace
 
-ClientOutput::Progress ClientOutput::Write(int socket, int batch_count) {
+ClientOutput::Progress ClientOutput::EncodeBatch() {
   Progress progress;
-  for (; batch_count > 0 && !is_blocked; --batch_count) {
-    const uint64_t queued_bytes = writer.GetQueuedBytes();
-    for (int frame_count = 0; frame_count < kStreamBatchFrameCount && !streams.empty() &&
-                              writer.GetQueuedBytes() < kStreamBatchBytes;
-         ++frame_count) {
-      auto& target = streams.front().WriteNext(writer) ? progress.ended_streams : streams;
-      target.splice(target.end(), streams, streams.begin());
-    }
-    progress.streamed_bytes += writer.GetQueuedBytes() - queued_bytes;
-    Flush(socket);
+  const uint64_t queued_bytes = writer.GetQueuedBytes();
+  for (int frame_count = 0; frame_count < kStreamBatchFrameCount && !streams.empty() &&
+                            writer.GetQueuedBytes() < kStreamBatchBytes;
+       ++frame_count) {
+    auto& target = streams.front().WriteNext(writer) ? progress.ended_streams : streams;
+    target.splice(target.end(), streams, streams.begin());
   }
+  progress.streamed_bytes = writer.GetQueuedBytes() - queued_bytes;
   return progress;
 }
 

@@ -14,10 +14,9 @@ struct ClientOutput {
     uint64_t streamed_bytes = 0;
   };
 
-  // Up to `batch_count` times, adds a bounded batch of the streams' frames and writes the queue.
-  // Stops when the socket is full.
-  Progress Write(int socket, int batch_count);
-  // Writes the queue only. After a failure it shuts the socket down and discards the queue.
+  // Adds a bounded batch of the streams' frames to the queue. It can read the disk.
+  Progress EncodeBatch();
+  // Writes the queue. After a failure it shuts the socket down and discards the queue.
   void Flush(int socket);
   void Append(ClientOutput later);
   // False if the next batch is certain to come from memory.

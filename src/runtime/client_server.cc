@@ -16,8 +16,6 @@ constexpr size_t kMaxUnchargedFrameBytes = 64 << 10;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 // Clients retry 40 ms apart, so those that are running have reconnected after this time.
 constexpr Duration kReconnectionPeriod = std::chrono::seconds(1);
-// Later replies wait for a job, so it is short. The event loop writes one batch in an iteration.
-constexpr int kJobBatchCount = 4;
 constexpr size_t kMaxStreamFlowCount = size_t{4} * kMaxFlowCount;
 
 void LogClientWarning(std::string_view message) {
@@ -315,8 +313,7 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   // A notice that is due before the deadline does not wait for the rest of the iteration, in which
   // a lead sends the outcome to hundreds of peers. Refusals come in bursts, and long before it.
   if (update != nullptr && update->status >= Status::kDemoted &&
-      update->miss_reason != MissReason::kRefused && !connection->job &&
-      !connection->output.is_blocked) {
+      update->miss_reason != MissReason::kRefused && !connection->output.is_blocked) {
     connection->output.Flush(connection->socket->Get());
   }
 }
@@ -353,30 +350,24 @@ void ClientServer::RecordProgress(Connection& connection, const ClientOutput::Pr
 }
 
 void ClientServer::StartOutputJob(Connection& connection) {
-  const auto job = std::make_shared<OutputJob>(
-      OutputJob{connection.socket, std::exchange(connection.output, {})});
-  connection.job = job;
-  const auto write = [job] {
-    job->progress = job->output.Write(job->socket->Get(), kJobBatchCount);
-  };
+  const auto job = connection.job = std::make_shared<OutputJob>();
+  job->output.streams.swap(connection.output.streams);
+  const auto encode = [job] { job->progress = job->output.EncodeBatch(); };
   const auto finish = [this, is_open = std::weak_ptr(connection.lifetime), id = connection.id] {
     if (is_open.expired()) return;
     Connection& owner = *FindConnection(id);
     const std::shared_ptr<OutputJob> finished = std::exchange(owner.job, nullptr);
-    finished->output.Append(std::move(owner.output));
-    owner.output = std::move(finished->output);
+    owner.output.Append(std::move(finished->output));
     RecordProgress(owner, finished->progress);
     MarkDirty(owner);
   };
-  options_.executor->Submit(IoLane::kRead, {.work = write, .completion = finish});
+  options_.executor->Submit(IoLane::kRead, {.work = encode, .completion = finish});
 }
 
 void ClientServer::UpdateSlowState(Connection& connection) {
   const uint64_t queued_bytes = connection.output.writer.GetQueuedBytes();
-  // A job holds the earlier part of the queue, whose size is known again when it ends.
-  const bool is_slow = connection.is_slow
-                           ? connection.job || queued_bytes > options_.slow_client_bytes / 2
-                           : queued_bytes > options_.slow_client_bytes;
+  const bool is_slow = connection.is_slow ? queued_bytes > options_.slow_client_bytes / 2
+                                          : queued_bytes > options_.slow_client_bytes;
   if (std::exchange(connection.is_slow, is_slow) != is_slow)
     handler_.SetClientSlow(connection.id, is_slow);
 }
@@ -384,6 +375,7 @@ void ClientServer::UpdateSlowState(Connection& connection) {
 void ClientServer::WriteOutput(Connection& connection) {
   ClientOutput& output = connection.output;
   UpdateSlowState(connection);
+  if (connection.needs_executor && !output.is_blocked) output.Flush(connection.socket->Get());
   if (!connection.job && !output.is_blocked) {
     // A read from the device would stall the event loop.
     connection.needs_executor =
@@ -392,7 +384,8 @@ void ClientServer::WriteOutput(Connection& connection) {
     if (connection.needs_executor && options_.executor != nullptr) {
       StartOutputJob(connection);
     } else {
-      RecordProgress(connection, output.Write(connection.socket->Get(), 1));
+      RecordProgress(connection, output.EncodeBatch());
+      output.Flush(connection.socket->Get());
     }
   }
 
@@ -406,7 +399,7 @@ void ClientServer::WriteOutput(Connection& connection) {
   if (output.writer.IsAtDescriptorLimit()) {
     descriptor_limited_clients_.insert(connection.id);
     write_retry_time_ = std::min(write_retry_time_, Clock::now() + ipc::kDescriptorRetryDelay);
-  } else if (!connection.job && (queued_bytes > 0 || !output.streams.empty())) {
+  } else if (queued_bytes > 0 || (!connection.job && !output.streams.empty())) {
     events |= EPOLLOUT;
   }
   if (std::exchange(connection.epoll_events, events) != events) {
@@ -439,7 +432,7 @@ Time ClientServer::Flush() {
 
 void ClientServer::AnnounceRestart() {
   for (const auto& [id, connection] : connections_) {
-    if (connection->job || connection->has_failed) continue;
+    if (connection->has_failed) continue;
     ipc::WriteReply(connection->output.writer, kRestartNoticeId, Done{});
     connection->output.Flush(connection->socket->Get());
   }

@@ -45,7 +45,7 @@ struct ClientServerOptions {
   uint64_t disconnect_bytes = 256 << 20;
   // Past this many, a gather with a further large reply fails. That reply needed no grant.
   uint64_t max_gather_reply_bytes = uint64_t{1} << 30;
-  // If set, it writes the flows of Reads while there are many, and those that must be read from
+  // If set, it encodes the flows of Reads while there are many, and those that must be read from
   // disk. Call Flush after its completions.
   Executor* executor = nullptr;
   bool always_use_executor = false;  // For tests, which cannot count on the machine's speed.
@@ -87,9 +87,9 @@ class ClientServer {
     uint64_t partial_frame_bytes = 0;
     std::vector<ClientId> waiting_clients;  // Their partial frames exceed the limit.
   };
-  // A connection's output while the executor writes it.
+  // A connection's Reads while the executor encodes a batch of them. It can wait for the disk, so
+  // the event loop keeps the socket and goes on writing other replies.
   struct OutputJob {
-    std::shared_ptr<ipc::Descriptor> socket;
     ClientOutput output;
     ClientOutput::Progress progress;
   };
@@ -101,7 +101,6 @@ class ClientServer {
     ipc::FrameReader reader;
     ReadPacer read_pacer;
     ClientOutput output;
-    // While there is a job, `output` only collects what follows the job's.
     std::shared_ptr<OutputJob> job;
     // A job's completion can outlive the connection and the server.
     std::shared_ptr<const void> lifetime = std::make_shared<char>();

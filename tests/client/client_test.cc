@@ -413,6 +413,29 @@ TEST_F(ClientTest, RepliesStayIntactWhileTheExecutorWritesReads) {
   client.reset();
 }
 
+TEST_F(ClientTest, RepliesDoNotWaitForAReadFromAStalledDisk) {
+  struct StalledExecutor final : Executor {
+    void Submit(IoLane /*lane*/, Job /*job*/) override { has_job = true; }
+    void StartTimer(Duration /*delay*/, std::function<void()> /*callback*/) override {}
+    bool has_job = false;
+  } executor;
+  server_options_.executor = &executor;
+  server_options_.always_use_executor = true;
+  server_.reset();
+  StartServer();
+  std::atomic<bool> has_status = false;
+  const auto client = Connect().value();
+  client->ReadAsync(MakeSpec(*client), {}, nullptr);
+  client->GetStatusAsync(MakeSpec(*client), [&](const Result<StatusUpdate>& update) {
+    has_status = update.has_value();
+  });
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 2; }));
+  server_->SendReply(requests_[0].first, FlowData{});
+  ASSERT_TRUE(ServeUntil([&] { return executor.has_job; }));
+  server_->SendReply(requests_[1].first, StatusUpdate{});
+  EXPECT_TRUE(ServeUntil([&] { return has_status.load(); }));
+}
+
 TEST_F(ClientTest, CallbacksMayNotBlockAndMayDestroyTheClient) {
   auto client = Connect().value();
   const CoflowSpec spec = MakeSpec(*client);
