@@ -20,6 +20,7 @@ enum class GroupKind : uint8_t {
   kReplica,
   kAlternateReplica,
   kUpgrade,
+  kClock,
 };
 
 constexpr Group MakeGroup(uint64_t key, GroupKind kind) {
@@ -131,11 +132,22 @@ struct UpgradeRecord {
   }
 };
 
+// kClock: a reading of this host's clock. The last one counts.
+struct ClockRecord {
+  uint64_t clock_id = 0;
+  Time time;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{clock_id}, time);
+  }
+};
+
 // The order is the disk format: append only.
 using Record =
     std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord, legacy::TombstoneRecord,
                  legacy::CopyRecord, legacy::LeadRecord, FlowListRecord, legacy::WitnessRecord,
                  legacy::RemovalRecord, FlowBatchRecord, SpecRecord, CopyRecord, FactRecord,
-                 legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord, UpgradeRecord>;
+                 legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord, UpgradeRecord, ClockRecord>;
 
 }  // namespace coflow

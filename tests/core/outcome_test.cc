@@ -360,6 +360,18 @@ TEST_F(OutcomeTest, MovedReceiverAcknowledgesAMissOnlyOnceItHasRecordedTheMove) 
   EXPECT_EQ(GetReadError(4, /*allow_unknown_status=*/true), ErrorCode::kNotFound);
 }
 
+TEST_F(OutcomeTest, RebootsKeepTheElapsedPartOfARetention) {
+  StartCoflow({.timeout = 2s, .flows = {{0, 4, 1}}, .retention = 200s}, 1);
+  for (int count = 0; count < 3; ++count) {
+    cluster->RunFor(65s);
+    GetHost(4).LosePower();
+    ASSERT_TRUE(GetHost(4).Start());
+  }
+  EXPECT_THAT(ReadVerified(coflow, 4, kFlowSize), ElementsAre(0));
+  cluster->RunFor(45s);
+  EXPECT_EQ(GetHost(4).GetMetrics().stored_bytes, 0U);
+}
+
 TEST_F(OutcomeTest, RestartsAfterARebootDoNotProlongRetention) {
   StartCoflow({.timeout = 2s, .flows = {{0, 4, 1}}, .retention = 40s}, 1);
   cluster->RunFor(2s);

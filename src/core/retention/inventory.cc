@@ -294,7 +294,7 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
     holding.missing_flows.reset();
     holding.unreleased_missing_flows.reset();
     SetCharge(holding, 0);
-    --unreleased_count_;
+    if (--unreleased_count_ == 0) retention_clock_.StopRecording();
   }
   ScheduleExpiry(holding);
   NoteChange(holding.key);
@@ -331,6 +331,8 @@ void Inventory::ScheduleExpiry(Holding& holding) {
   if (retention > 0s && (holding.state != HoldingState::kSealed || holding.outcome.is_unknown)) {
     holding.expiry_timer.Set(
         RoundUpToSecond(std::max(holding.end_time, holding.min_retention_start) + retention));
+    if (holding.state == HoldingState::kRetained && !holding.spec.recomputable)
+      retention_clock_.RecordUntil(holding.expiry_timer.GetTime());
   }
 }
 

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "core/retention/flow_storage.h"
+#include "core/retention/retention_clock.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/timing.h"
 #include "core/user_counts.h"
@@ -203,6 +204,7 @@ class Inventory {
   LogWriter& log_;
   FactLog& facts_;
   PeerMonitor& holder_monitor_;
+  RetentionClock retention_clock_{services_, log_};
   std::map<CoflowKey, HoldingRef> holdings_;
   absl::flat_hash_map<uint32_t, Usage> usage_;  // By owner.
   absl::flat_hash_map<HostId, Time> recovery_times_;

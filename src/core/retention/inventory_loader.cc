@@ -132,12 +132,14 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   holding->has_expired_unsealed = fact->has_expired_unsealed;
   holding->quarantine = fact->quarantine;
   holding->legacy_sequence = fact->GetLegacySequence();
-  // A reboot starts the retention again, since a conversion through other clocks can be early.
+  // A conversion through other hosts' clocks could end the retention early.
   const NodeServices& services = inventory_.services_;
   const auto end_time =
       std::ranges::find(fact->end_time, services.options.clock_id, &ClockTime::clock_id);
   const bool has_rebooted = end_time == fact->end_time.end();
   holding->end_time = has_rebooted ? services.now : end_time->time;
+  if (has_rebooted && !fact->end_time.empty() && !fact->is_released && fact->outcome.IsSuccess())
+    holding->end_time = inventory_.retention_clock_.ConvertTime(fact->end_time.front());
   // An upper bound, so that the record of a release outlasts the deadline.
   holding->deadline = std::max(holding->deadline, holding->end_time + fact->spec.timeout);
   if (has_manifest) inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());

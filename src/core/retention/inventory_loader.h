@@ -17,6 +17,9 @@ class InventoryLoader {
   void RestoreSpec(CoflowKey key, const CoflowSpec& spec);
   // `payload` is the bytes of `flows`, in order.
   void RestoreFlows(CoflowKey key, std::span<const FlowRecord> flows, const PayloadRef& payload);
+  void RestoreClock(const ClockRecord& record) {
+    inventory_.retention_clock_.RestoreReading(record);
+  }
   void RemoveFlow(CoflowKey key, FlowId flow_id);
   // Drops the flows of recomputable coflows, whose syncs and releases were not recorded.
   void FinishReplay();

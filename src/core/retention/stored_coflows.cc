@@ -123,7 +123,7 @@ void StoredCoflows::ReplayLog() {
             [&](const legacy::ReplicaRecord& record) {
               get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
             },
-            restore_copy,
+            [&](const ClockRecord& record) { loader_.RestoreClock(record); }, restore_copy,
             [&](const CopyBatchRecord& record) {
               copies_.RestoreBatch(record, group, payload ? payload : MemoryPayload::Allocate(0));
             },
