@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-Remaining: A stalled FUSE source still blocks a restart of the daemon if its client is of 0.5.0 or has no temporary space
+Remaining: A stalled FUSE source still blocks a restart of the daemon if its client is of 0.5.0 or has room for a copy neither on disk nor in memory
 
 **Found by** the independent, model-run test of the clients.
 
@@ -14,10 +14,12 @@ file waits for the server's response to a flush. So a daemon can hang once it ha
 it does with it. That rules out a mapping, and a helper process to which the daemon passes the file.
 
 **Fix.** The client copies a source on FUSE to an unlinked temporary file while it computes the checksum, and passes
-that file.
+that file. Without space in the temporary directory, up to 512 MiB of such copies are in memory.
+
+**What remains.** A larger source without temporary space is passed as it is, because refusing it would break jobs that work with 0.5.0.
 
 **Cost.** Such a source is written to `$TMPDIR` or `/var/tmp` once more.
 
-**Tests.** `test_daemon_restarts_while_the_mount_of_a_source_is_stalled`.
+**Tests.** `test_daemon_restarts_while_the_mount_of_a_source_is_stalled`; its case without a temporary directory fails without the copy in memory.
 `tests/reproductions/clients/stalled_source_without_temporary_space.py` shows what remains, and is expected to fail.
-Script: `clients/stalled_source_blocks_daemon_restart`.
+Scripts: `clients/stalled_source_blocks_daemon_restart` and `clients/stalled_source_without_temporary_directory`.

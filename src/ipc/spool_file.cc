@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -18,6 +19,8 @@ namespace coflow::ipc {
 namespace {
 
 constexpr uint64_t kMinSpoolFileBytes = 256 << 20;
+// Without space in the temporary directory, the files are in memory up to this total size.
+constexpr uint64_t kMaxMemorySpoolBytes = 2 * kMinSpoolFileBytes;
 
 class SpoolAllocator {
  public:
@@ -28,7 +31,10 @@ class SpoolAllocator {
     SourceFileRef file = current_file_.lock();
     if (!file || size > file_size_ - next_offset_) {
       const uint64_t file_size = std::max(size, kMinSpoolFileBytes);
-      const Result<SourceFileRef> created = CreateFile(file_size);
+      Result<SourceFileRef> created = CreateFile(file_size, /*is_in_memory=*/false);
+      if (!created && total_size_ + file_size <= kMaxMemorySpoolBytes) {
+        if (auto memory_file = CreateFile(file_size, /*is_in_memory=*/true)) created = *memory_file;
+      }
       if (!created) return tl::unexpected(created.error());
       current_file_ = file = *created;
       file_size_ = file_size;
@@ -38,7 +44,7 @@ class SpoolAllocator {
   }
 
  private:
-  Result<SourceFileRef> CreateFile(uint64_t size) {
+  Result<SourceFileRef> CreateFile(uint64_t size, bool is_in_memory) {
     const char* variable = std::getenv("TMPDIR");
     const char* directory = variable != nullptr && *variable != 0 ? variable : "/var/tmp";
     const std::string operation =
@@ -46,13 +52,14 @@ class SpoolAllocator {
     // Exceeding this limit would raise SIGXFSZ.
     if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && size > limit.rlim_cur)
       return MakeSystemError(EFBIG, operation);
-    Descriptor file(open(directory, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+    Descriptor file(is_in_memory ? memfd_create("spool", MFD_CLOEXEC)
+                                 : open(directory, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
     struct statfs status {};
     if (!file.IsOpen() || fstatfs(file.Get(), &status) != 0 ||
         ftruncate(file.Get(), static_cast<off_t>(size)) != 0) {
       return MakeSystemError(errno, operation);
     }
-    uint64_t free_size = status.f_bavail * status.f_frsize;
+    uint64_t free_size = is_in_memory ? UINT64_MAX : status.f_bavail * status.f_frsize;
     // The pages of tmpfs are charged to the job.
     if (status.f_type == TMPFS_MAGIC) free_size = std::min(free_size, EstimateAvailableMemory());
     if (free_size < 2 * total_size_ + 3 * size) return MakeSystemError(ENOSPC, operation);

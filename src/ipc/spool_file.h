@@ -1,5 +1,5 @@
-// Unlinked files in $TMPDIR or /var/tmp, each with the bytes of many flows. A file's space is freed
-// with its last descriptor or mapping, in any process.
+// Unlinked files in $TMPDIR or /var/tmp, or else in memory, each with the bytes of many flows. A
+// file's space is freed with its last descriptor or mapping, in any process.
 #pragma once
 
 #include "ipc/file_payload.h"

@@ -3,6 +3,7 @@
 import os
 import pathlib
 import random
+import resource
 import signal
 import subprocess
 import sys
@@ -55,14 +56,19 @@ def test_growing_file_is_refused(lead, senders, cluster_directory):
 
 
 @pytest.fixture
-def without_temporary_directory(monkeypatch):
+def without_temporary_directory():
     """The client then passes the descriptor of a source on FUSE, instead of a copy."""
-    monkeypatch.setenv("TMPDIR", "/nonexistent")
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (200 << 20, limits[1]))
+    yield
+    resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
+@pytest.mark.parametrize("temporary_directory", ["", "/nonexistent"])
 def test_daemon_restarts_while_the_mount_of_a_source_is_stalled(
-    cluster, cluster_directory, lead, senders
+    cluster, cluster_directory, lead, senders, monkeypatch, temporary_directory
 ):
+    monkeypatch.setenv("TMPDIR", temporary_directory)
     with FaultyMount(cluster_directory) as mount:
         (mount.path / "source").write_bytes(DATA)
         spec = open_coflow(lead, 2, timeout=300)

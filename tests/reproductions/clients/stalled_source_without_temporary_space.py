@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """A15, O10, O11: stalled_source_blocks_daemon_restart, with a client that cannot copy its source."""
 
-import os
+import resource
 import runpy
 from pathlib import Path
 
-os.environ["TMPDIR"] = "/nonexistent"
+resource.setrlimit(resource.RLIMIT_FSIZE, (200 << 20, 200 << 20))
 runpy.run_path(str(Path(__file__).with_name("stalled_source_blocks_daemon_restart.py")))
