@@ -16,7 +16,8 @@ only to a quarter of the timeout, because the standbys are assumed to cover it. 
 
 **Fix**: The part of the I/O thread's lateness that it spent on a run queue counts like a stall of the standbys, up to half of the timeout.
 Beside 32 busy loops, 17 of 428 notices were late in two runs, against 39 of 394. The rest came when the I/O thread had
-met no such wait recently. No guard can cover every wait, since the kernel does not bound it.
+met no such wait recently. No guard can cover every wait, since the kernel does not bound it. Beside 32 busy loops, a plain Python
+thread without the library overslept by more than 25 ms in 43 of 150 sleeps, and once by 68 ms. So even a constant guard of half of the timeout would leave late notices.
 
 **Cost**: On a saturated machine, `at_risk` comes earlier, and so more often. A timer that is 2 ms late costs a read of `/proc`.
 
