@@ -1175,6 +1175,29 @@ def test_release_after_a_failed_wait_for_a_read_survives_close(cluster, lead, se
         wait_until(lambda: not lead.read(spec).flows, timeout=30)
 
 
+LATE_THREAD_SOURCE = """
+import sys, threading
+import dask.dataframe, distributed
+import coflow.dask
+
+def count_rows():
+    threading.main_thread().join()
+    print(len(frame.persist().compute()))
+
+client = distributed.Client(sys.argv[1])
+frame = dask.dataframe.from_dict({"key": range(100)}, npartitions=4)
+frame = frame.shuffle("key", shuffle_method="coflow")
+persisted = frame.persist()
+persisted.compute()
+threading.Thread(target=count_rows).start()
+"""
+
+
+def test_query_is_repeated_after_the_main_thread_has_ended(dask_client):
+    command = [sys.executable, "-c", LATE_THREAD_SOURCE, dask_client.scheduler.address]
+    assert subprocess.check_output(command, timeout=300) == b"100\n"
+
+
 def fill_disk(socket_path):
     """Sends AdminCommand::kSetDiskFaults; see src/ipc."""
     arguments = b'{"is_full": true}'
