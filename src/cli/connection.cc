@@ -1,5 +1,7 @@
 #include "cli/connection.h"
 
+#include <absl/strings/ascii.h>
+
 #include <charconv>
 
 #include "base/error.h"
@@ -29,7 +31,7 @@ Result<uint64_t> ParseUnsigned(std::string_view parameter, std::string_view text
 HostNames::HostNames(const std::vector<HostInfo>& hosts) {
   for (const HostInfo& host : hosts) {
     names_[host.id] = host.name;
-    ids_[host.name] = host.id;
+    ids_[absl::AsciiStrToLower(host.name)] = host.id;
   }
 }
 
@@ -40,7 +42,8 @@ std::string HostNames::GetName(HostId host) const {
 
 Result<HostId> HostNames::Resolve(std::string_view name) const {
   if (name.empty()) return kUnknownHost;
-  if (const auto found = ids_.find(name); found != ids_.end()) return found->second;
+  if (const auto found = ids_.find(absl::AsciiStrToLower(std::string(name))); found != ids_.end())
+    return found->second;
   const Result<uint64_t> id = ParseUnsigned("host", name);
   if (id && *id < kUnknownHost && names_.contains(static_cast<HostId>(*id))) {
     return static_cast<HostId>(*id);

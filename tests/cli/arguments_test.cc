@@ -54,6 +54,12 @@ TEST(CliExplanationTest, NamesThePortAndTheCompetitors) {
   EXPECT_THAT(text, HasSubstr("coflow 2 (weight 9, timeout 20 ms, complete)\n    coflow 3\n"));
 }
 
+TEST(HostNamesTest, NameMatchesInAnyLetterCase) {
+  const HostNames hosts({{0, "alpha"}, {1, "Beta"}});
+  for (const char* name : {"Beta", "beta", "BETA"}) EXPECT_EQ(hosts.Resolve(name).value_or(0), 1);
+  EXPECT_EQ(hosts.GetName(1), "Beta");
+}
+
 TEST_F(CliTest, EveryCommandHasHelpAndJson) {
   const std::string overview = RunCli({"--help"}).output;
   for (const std::string name :
