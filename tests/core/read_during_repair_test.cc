@@ -43,7 +43,10 @@ TEST_F(ReadDuringRepairTest, SuccessDuringTheWaitLeavesNoFlowMissing) {
   Restart(4, /*wipe_disk=*/true);
   const Log read =
       GetHost(4).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true});
-  cluster->RunFor(13s);
+  cluster->RunFor(9s);
+  GetHost(3).Pause();  // Ends the search for flow 0.
+  cluster->RunFor(3s);
+  GetHost(3).Resume();
   ASSERT_TRUE(read->replies.empty());
   is_status_dropped = false;
   cluster->RunFor(3s);

@@ -62,6 +62,33 @@ TEST_F(SilenceTest, ReceiverThatGaveUpOnTheLeadRecordsALateMiss) {
   EXPECT_THAT(read->GetLast<FlowData>()->missing_flows, testing::ElementsAre(1));
 }
 
+TEST_F(SilenceTest, EachOfTwoSilentReceiversIsNamedOnce) {
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 4, 6}, {1, 5, 6}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  for (const HostId host : {4, 5}) GetHost(host).Kill();
+  cluster->RunFor(20s);
+  std::vector<HostId> hosts;
+  for (const NodeReply& reply : coflow.watch->replies)
+    hosts.push_back(std::get<StatusUpdate>(reply).unreachable_host);
+  std::erase(hosts, kUnknownHost);
+  EXPECT_THAT(hosts, testing::UnorderedElementsAre(4, 5));
+}
+
+TEST_F(SilenceTest, HostThatLeftTheClusterFileIsNotCountedAsUnreachable) {
+  Coflow coflow = Create(0, {.timeout = 3600s, .flows = {{0, 7, 6}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  GetHost(7).SetDraining(true);
+  cluster->RunFor(10s);
+  GetHost(7).Kill();
+  cluster->OmitMembers({7});
+  Restart(0);
+  cluster->RunFor(100s);
+  EXPECT_EQ(GetHost(0).GetMetrics().unreachable_peers, 0U);
+}
+
 TEST_F(SilenceTest, PausedLeadDoesNotCallItselfSilent) {
   CoflowOptions options{.timeout = 2s, .flows = MakeFanIn(0, 1, 1)};
   options.finish_late = true;

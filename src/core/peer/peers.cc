@@ -159,12 +159,12 @@ size_t Peers::CountUnreachablePeers() const {
   constexpr Duration kMinSilence = 1s;
   return std::ranges::count_if(peers_, [&](const auto& item) {
     const auto& [peer, entry] = item;
+    if (!services_.options.membership->Contains(peer)) return false;
     return IsUnreachable(peer) ||
            (entry.unanswered_ping_count == kPingsBeforeAddressRefresh &&
             entry.last_datagram_time < entry.silence_start_time &&
             entry.last_ping_time >= entry.silence_start_time + kMinSilence &&
-            services_.now < entry.last_ping_time + services_.options.host_loss_timeout &&
-            services_.options.membership->Contains(peer));
+            services_.now < entry.last_ping_time + services_.options.host_loss_timeout);
   });
 }
 

@@ -397,10 +397,20 @@ void LedCoflow::UpdateReachability(HostId receiver) {
   if (spec_.finish_late && CanResume(spec_) &&
       !GetServices().options.membership->Contains(receiver))
     lead_.announcer_.QueryDeputy(key_, receiver, /*is_running=*/true);
-  if (unreachable_receiver_.value_or(receiver) != receiver) return;
   if (!lead_.receiver_monitor_.IsSilent(receiver)) {
-    if (!std::exchange(unreachable_receiver_, std::nullopt)) return;
-  } else if (!std::exchange(unreachable_receiver_, receiver)) {
+    outage_notice_times_.erase(receiver);
+    if (unreachable_receiver_ != receiver) return;
+    unreachable_receiver_.reset();
+  } else if (unreachable_receiver_ != receiver) {
+    // An update names one host, so the watchers get time to receive the previous one.
+    const NodeServices& services = GetServices();
+    if (unreachable_receiver_ && (outage_notice_times_.contains(receiver) ||
+                                  services.now < outage_notice_times_.at(*unreachable_receiver_) +
+                                                     services.options.outcome_timeout / 2)) {
+      return;
+    }
+    unreachable_receiver_ = receiver;
+    outage_notice_times_[receiver] = services.now;
     GetServices().environment.LogWarning(fmt::format(
         "coflow {} is at risk: its receiver, host {}, does not respond", spec_.id, receiver));
   }

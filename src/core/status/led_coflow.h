@@ -189,6 +189,7 @@ class LedCoflow {
   Time sync_time_ = kNever;  // See ConfirmReceivers.
   bool is_egress_ready_ = false;
   std::optional<HostId> unreachable_receiver_;
+  absl::btree_map<HostId, Time> outage_notice_times_;  // Of the receivers that are still silent.
 
   std::optional<Query> query_;
   bool has_delayed_flow_ = false;    // A receiver has reported a flow that was sent, and was late.

@@ -178,7 +178,9 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   RecordContact(replica, peer);
   replica.needs_review = false;
   replica.may_leave = frame.may_leave;
-  if (frame.request_id != replica.session.request_id) {
+  // StartDiscard can have ended the session of a request whose response was lost.
+  if (frame.request_id != replica.session.request_id ||
+      (frame.needs_session && replica.session.id == 0)) {
     replica.session = {frame.needs_session ? services_.random() | 1 : 0, frame.request_id};
     replica.ack_timer.Stop();
     replica.discard_timer.Stop();

@@ -241,9 +241,15 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
 }
 
 void WitnessGroup::ConfirmWitnesses() {
-  if (!NeedsHeartbeats(table_, GetWitnessSet())) return;
   for (const HostId host : GetWitnesses()) {
-    if (IsEligible(host)) coordination_.peers.RequestConfirmation(host);
+    if (!IsEligible(host)) continue;
+    if (NeedsHeartbeats(table_, GetWitnessSet())) {
+      coordination_.peers.RequestConfirmation(host);
+    } else if (WitnessLink* link = FindLink(host); link != nullptr && link->IsWaiting()) {
+      // Without facts, the retries to a lost witness stop at the next tick.
+      link->RepeatRequests();
+      StartHeartbeats();
+    }
   }
 }
 
