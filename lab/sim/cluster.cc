@@ -63,6 +63,12 @@ void SimulatedCluster::SetMembers(const std::vector<HostId>& hosts, bool is_memb
   SetMembership(std::move(membership));
 }
 
+void SimulatedCluster::SetConfiguredMbps(HostId host, double link_mbps) {
+  Membership membership = *options_.node.membership;
+  membership.link_mbps.at(host) = link_mbps;
+  SetMembership(std::move(membership));
+}
+
 Membership SimulatedCluster::CopyMembershipWithout(const std::vector<HostId>& hosts) const {
   Membership membership = *options_.node.membership;
   for (const HostId host : hosts) membership.link_mbps.at(host) = 0;

@@ -250,9 +250,10 @@ bool IngressPort::GrantNext(IngressDemand& demand, ServiceClass service_class) {
 
 void IngressPort::Uncharge(WindowCharge& charge, uint64_t size) {
   uint64_t& window_size = charge.is_background ? background_size_ : foreground_size_;
-  COFLOW_CHECK(size <= charge.size && charge.size <= window_size);
+  COFLOW_CHECK(size <= charge.size && charge.GetCountedSize() <= window_size);
+  window_size -= charge.GetCountedSize();
   charge.size -= size;
-  window_size -= size;
+  window_size += charge.GetCountedSize();
 }
 
 bool IngressPort::CheckPacerRoom(Duration time, ServiceClass service_class) {
@@ -276,12 +277,21 @@ void IngressPort::ChargePacer(Duration time, ServiceClass service_class) {
   bulk_rtt_.reset();
 }
 
-bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, ServiceClass service_class) {
+bool IngressPort::TryCharge(WindowCharge& charge, HostId sender, uint64_t size,
+                            ServiceClass service_class) {
   const bool is_background = IsBackground(service_class);
   const uint64_t used_size =
       foreground_size_ +
       (is_background ? background_size_ : std::min(background_size_, limits_.window_size / 3));
-  if (used_size > 0 && used_size + size > limits_.GetWindowSize(service_class)) {
+  const uint64_t window_size = limits_.GetWindowSize(service_class);
+  const double rate_share = 1.0 * capacity_.GetPacingTime({window_size, 0}) /
+                            ComputeWireTime(window_size, services_.GetLinkMbps(sender));
+  WindowCharge new_charge{charge.size + size, is_background};
+  if (rate_share < 1)
+    new_charge.max_counted_size = 1 + static_cast<uint64_t>(rate_share * window_size);
+  const uint64_t added_size =
+      new_charge.GetCountedSize() - std::min(new_charge.GetCountedSize(), charge.GetCountedSize());
+  if (used_size > 0 && used_size + added_size > window_size) {
     if (!is_background) meter_.NoteBacklog();
     return false;
   }
@@ -289,10 +299,9 @@ bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, ServiceClass se
   if (!CheckPacerRoom(time, service_class)) return false;
   ChargePacer(time, service_class);
   granted_bytes_ += size;
-  const uint64_t charged_size = charge.size + size;
   Uncharge(charge);
-  charge = {charged_size, is_background};
-  (is_background ? background_size_ : foreground_size_) += charged_size;
+  charge = new_charge;
+  (is_background ? background_size_ : foreground_size_) += charge.GetCountedSize();
   return true;
 }
 

@@ -34,8 +34,13 @@ class IngressDemand : public Demand {
 
 // Awaited bytes that count against one of the port's two windows.
 struct WindowCharge {
+  [[nodiscard]] uint64_t GetCountedSize() const { return std::min(size, max_counted_size); }
+
   uint64_t size = 0;
   bool is_background = false;
+  // A sender with a slower link counts with at most its rate's share of the window. Its further
+  // bytes queue at its own port.
+  uint64_t max_counted_size = UINT64_MAX;
 };
 
 class IngressPort {
@@ -64,7 +69,7 @@ class IngressPort {
 
   // Charges a grant of `size` bytes to the pacer and the window. Returns false if either has no
   // room; a later Poll then serves the demand again. Only for use in GrantNext.
-  bool TryCharge(WindowCharge& charge, uint64_t size, ServiceClass service_class);
+  bool TryCharge(WindowCharge& charge, HostId sender, uint64_t size, ServiceClass service_class);
   // Call after each grant. Resends show that a buffer has overflowed.
   void NoteGrant(uint64_t size, bool is_resend) {
     burst_limit_.NoteGrant(size, is_resend);

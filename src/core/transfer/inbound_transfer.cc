@@ -287,7 +287,7 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
       (IsBackground(service_class)
            ? IsBulk(group_.GetSpec())
            : outstanding_size == 0 || !HasSeveralReceivers(group_.GetSpec()));
-  if (!port.TryCharge(charge_, size, service_class)) return false;
+  if (!port.TryCharge(charge_, sender_, size, service_class)) return false;
   port.NoteGrant(size, is_resend);
   Dequeue();
   has_had_turn_ = true;
