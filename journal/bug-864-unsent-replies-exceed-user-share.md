@@ -11,8 +11,7 @@ Severity: other
 the user's bytes without the new reply.
 
 **Fix.** What a user holds above its share is only borrowed. If a user below its share finds no room, the shard evicts such replies, sent or not, and an unsent
-one fails with `resource_exhausted`. Unanswered calls cannot be evicted, so they stay within the share. That now also holds for a share below 0.75, which applied to them only
-once three quarters of the quota were in use.
+one fails with `resource_exhausted`. Unanswered calls cannot be evicted, so they stay within the share.
 
 **What failed.** A fixed margin either left other users a sixteenth of the quota, or refused the replies of `gather/unreachable_senders_starve_live_shards`, whose only
 user needs 90%.

@@ -14,4 +14,5 @@ After the fix of K885 it still refused large replies.
 
 **Cost.** The handler of such a call runs again, as after any eviction.
 
-**Tests.** `GatherIsolationTest.RepliesForADeadLeadMakeRoomForTheSameUser` fails without the fix. Script: `gather/crashed_lead_fills_shard_quota`, which now asks for large replies.
+**Tests.** `GatherIsolationTest.RepliesForADeadLeadMakeRoomForTheSameUser` fails without the fix. Scripts: `gather/crashed_lead_fills_shard_quota`, which now asks for large replies,
+and `gather/lost_cancellations_fill_shard_quota`.

@@ -51,6 +51,14 @@ TEST_F(CallShareTest, RequestBytes) {
   ExpectShare(100'000);
 }
 
+TEST_F(CallShareTest, SmallShare) {
+  NodeOptions options{.memory_quota_bytes = 16 << 20};
+  options.user_quota_share = 0.25;
+  StartService(options);
+  ExpectShare(100'000);
+  EXPECT_LT(calls.size(), 40);
+}
+
 TEST_F(CallShareTest, ArrivingRequests) {
   StartService({.memory_quota_bytes = 4 << 20});
   cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
