@@ -169,8 +169,7 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
                 .service_class = frame.service_class,
                 .expiry = grant_expiry};
   // A lead that issues the body again has returned from another replica, and expects a response.
-  const bool is_reissued = !is_new && frame.body && call.IsUnanswered() &&
-                           deadline - frame.time_left > call.arrival_time;
+  const bool is_reissued = !is_new && frame.body && deadline - frame.time_left > call.arrival_time;
   if (!frame.is_retry && !is_reissued) return Respond(call);
   if (!is_new) return RespondToRetry(call);
   transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kStarted});
@@ -192,7 +191,7 @@ void CallServer::RespondToRetry(Call& call) {
     frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
     transmitter_.Post(lead, frame);
     if (call.grant.size == 0) return;
-  } else if (call.state == CallState::kAnnounced && ++call.retry_count == 2) {
+  } else if (call.state == CallState::kAnnounced && ++call.retry_count >= 2) {
     ports_.GetPeers().CheckPathMtu(lead);
   }
   Respond(call);

@@ -98,7 +98,7 @@ class LoadShedder {
     OverloadController controller;
     // Gets the expiries of those gathers, and sheds only them. No other host learns of it.
     OverloadController unproven_controller;
-    Duration max_expired_timeout{};  // It sheds no gather with a longer timeout.
+    Duration max_expired_timeout{};             // It sheds no gather with a longer timeout.
     Duration min_gather_delay = kExpiredDelay;  // Of the recent ones for which no host was late.
     Time gather_delay_time;
     Duration expiry_duration{};  // For how long every gather has expired since then.
