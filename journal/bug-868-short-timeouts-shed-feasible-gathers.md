@@ -12,9 +12,9 @@ gathers with 300 ms, for the same user and service, 29% to 94% were shed.
 
 **Fix.** A lead tracks the least recent delay of a service's gathers. The miss of a gather whose timeout is not above that, or that precedes the lead's first reply from
 every shard, shows no overload. Such expiries go to a separate controller, which sheds only such gathers and is not shared. After 3 s of nothing but expiries, a timeout counts as too short again.
-In 50 simulated mixes of timeouts and rates, at most 0.5% of the feasible gathers were shed, against up to 99%.
+In 50 simulated mixes of timeouts and rates, a first version shed at most 0.5% of the feasible gathers, against up to 99%. The separate controller now also spares longer timeouts than have expired.
 
-**Cost.** When handlers become too slow for one lead's timeout, that still looks like an overload for a few seconds. In the 15 `overload` cases of `simulate.py` for gathers, the goodput was
+**Cost.** When handlers become too slow for one lead's timeout, that still looks like an overload for a few seconds. In the 15 `overload` cases of `simulate.py` for gathers, that version's goodput was
 unchanged or higher on seed 1.
 
 **Tests.** `SheddingTest.InfeasibleTimeoutsDoNotShedFeasibleOnes` and `.TimeoutThatHasBecomeInfeasibleStopsSheddingOtherLeads` fail without the fix.
