@@ -260,9 +260,21 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
   }
   if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
   holding.is_moved |= outcome.IsMoved(services_.options.host);
+  // With an early sync, one Receipt reports both the success and the release. That sync costs more
+  // than a few Receipts.
+  constexpr uint32_t kMaxSecondReceiptCount = 4;
+  const bool can_share_receipts = holding.digest.flow_count > kMaxSecondReceiptCount &&
+                                  services_.now < holding.end_time + kLazyDelay / 2;
+  holding.release_time = services_.now;
+  holding.is_release_pending = holding.NeedsCopies() && holding.was_sealed && !holding.is_moved;
   holding.end_time = std::max(holding.deadline, services_.now);
   EnterState(holding, HoldingState::kReleased);
   WriteFact(holding);
+  if (!holding.is_release_pending) return;
+  facts_.WaitUntilReplicated(can_share_receipts ? kLazyDelay / 4 : kLazySync, [this, key] {
+    if (Holding* released = FindHolding(key)) released->is_release_pending = false;
+    NoteChange(key);
+  });
 }
 
 void Inventory::MarkMoved(CoflowKey key) {
@@ -341,6 +353,8 @@ void Inventory::HandleExpiry(Holding& holding) {
     holding.has_expired_unsealed = !holding.was_sealed && !holding.outcome.IsFailure(holding.spec);
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
+  if (holding.is_release_pending)
+    return holding.expiry_timer.Set(RoundUpToSecond(services_.now + 1s));
   // A cluster file that omits the other hosts can hide an earlier history with the coflow's flows.
   if (facts_.GetWitnessGroup().GetWitnesses().empty() && !holding.spec.recomputable &&
       !holding.was_sealed && !holding.outcome.IsFailure(holding.spec) &&
@@ -364,13 +378,13 @@ void Inventory::EraseManifest(Holding& holding) {
 }
 
 ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt& attempt) {
-  ReceiptFrame receipt{
-      holding.key,
-      attempt.flow_id,
-      attempt.checksum,
-      AttemptResult::kPending,
-      /*is_released=*/!holding.NeedsCopies() && !holding.MayHaveSucceededElsewhere(),
-      holding.outcome};
+  ReceiptFrame receipt{holding.key,
+                       attempt.flow_id,
+                       attempt.checksum,
+                       AttemptResult::kPending,
+                       /*is_released=*/!holding.NeedsCopies() && !holding.is_release_pending &&
+                           !holding.MayHaveSucceededElsewhere(),
+                       holding.outcome};
   if (holding.outcome.IsSuccess() && holding.was_sealed) receipt.result = AttemptResult::kAccepted;
   if (holding.is_moved) receipt.result = AttemptResult::kMoved;
   return receipt;

@@ -74,6 +74,9 @@ struct Holding {
   uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
   bool has_expired_unsealed = false;                      // As in ReceiverFact.
   uint32_t open_count = 0;                                // Each opening can reorder the manifest.
+  // The loss of this disk would undo the release, and the flows would then need their copies.
+  bool is_release_pending = false;
+  Time release_time;
   Quarantine quarantine = Quarantine::kNone;
   LogSequence legacy_sequence = 0;  // As in ReceiverFact.
   ManifestDigest digest;            // As last recorded. It outlasts `manifest`.

@@ -105,6 +105,8 @@ bool Readers::KeepWaiting(Operation& operation, Duration timeout) {
 }
 
 std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operation& operation) {
+  if (services_.now >= operation.reply_time) return Done{};
+  if (operation.reply_time != kNever) return std::nullopt;
   const CoflowView& view = *operation.view;
   Holding* holding = inventory_.FindHolding(view.key);
   const bool has_ended = holding != nullptr && holding->HasOutcome();
@@ -211,9 +213,16 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
     facts_.WaitUntilCommitted(
         operation.kind == Kind::kSyncedRelease || !is_written ? 0s : kLazySync,
         [this, handle, is_written, key = view.key] {
-          if (is_written && operations_.Erase(key, handle)) {
+          Operation* release = operations_.Find(key, handle);
+          if (release == nullptr) return;
+          if (is_written && release->kind == Kind::kRelease) {
+            // The Receipts leave now. A job at its senders' quotas sends again after the reply.
+            release->reply_time = services_.now + 2 * kLazyDelay;
+            release->timer.Set(release->reply_time);
+          } else if (is_written) {
+            operations_.Erase(key, handle);
             services_.environment.SendReply(handle, Done{});
-          } else if (Operation* release = operations_.Find(key, handle)) {
+          } else {
             release->is_committing = false;
             NoteChange(key);
           }

@@ -50,6 +50,7 @@ class Readers {
     CollectionVersion collection_version;  // For which a read's `next_index` and `data` are valid.
     Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
+    Time reply_time = kNever;  // Of a lazy release that is committed.
     bool has_searched_outcome = false;
     size_t missing_count = 0;  // In the manifest, when a read last waited for a flow.
     Time expiry = kNever;      // Of the current wait.

@@ -4,9 +4,10 @@ namespace coflow {
 
 void ReceiptSender::HandleChange(Holding& holding) {
   if (!holding.HasOutcome()) return;
-  const HoldingState reported_state = std::exchange(holding.reported_state, holding.state);
+  const HoldingState state = holding.is_release_pending ? HoldingState::kRetained : holding.state;
+  const HoldingState reported_state = std::exchange(holding.reported_state, state);
   // The senders of a recomputable coflow keep no copy, so its release does not concern them.
-  if (reported_state == holding.state ||
+  if (reported_state == state ||
       (holding.spec.recomputable && reported_state > HoldingState::kSealed)) {
     return;
   }
@@ -14,7 +15,7 @@ void ReceiptSender::HandleChange(Holding& holding) {
   pass.next_index = 0;
   // A job usually releases a coflow right after its success, and one Receipt then reports both.
   const Duration delay =
-      holding.state == HoldingState::kRetained && holding.NeedsCopies() ? kLazyDelay : 0s;
+      state == HoldingState::kRetained && !holding.spec.recomputable ? kLazyDelay : 0s;
   pass.timer.SetIfEarlier(
       std::clamp(pass.acknowledgement_time, services_.now, services_.now + delay));
 }
@@ -64,7 +65,7 @@ void ReceiptSender::SendSlice(CoflowKey key) {
       return pass.timer.Set(services_.now +
                             std::max(kReceiptSliceInterval, 2 * transmitter_.GetLinkBacklog()));
     }
-    if (holding->state == HoldingState::kReleased) inventory_.TrimHolding(*holding);
+    if (holding->reported_state == HoldingState::kReleased) inventory_.TrimHolding(*holding);
   }
   passes_.erase(key);
 }

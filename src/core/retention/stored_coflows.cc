@@ -378,6 +378,10 @@ bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
 
 bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
   const Holding* holding = inventory_.FindHolding(key);
+  // If the witnesses respond but do not sync the release, they may need the space of the copies.
+  if (holding != nullptr && holding->is_release_pending &&
+      services_.now < holding->release_time + 2 * services_.options.outcome_timeout)
+    return false;
   return holding != nullptr
              ? holding->state >= HoldingState::kExpiring
              : inventory_.IsKnown(key) && facts_.IsOnlyHistory() && !receiver_.HasCoflow(key);

@@ -152,6 +152,17 @@ void FactLog::WaitUntilCommitted(std::optional<Duration> sync_delay,
   });
 }
 
+void FactLog::WaitUntilReplicated(std::optional<Duration> sync_delay,
+                                  std::function<void()> callback) {
+  if (!deferred_calls_.empty()) {
+    deferred_calls_.emplace_back([=, this] { WaitUntilReplicated(sync_delay, callback); });
+    return;
+  }
+  if (sync_delay && committed_sequence_ < last_sequence_) RequestWitnessSyncs(*sync_delay);
+  replication_waiters_.push_back({last_sequence_, services_.now, false, std::move(callback)});
+  HandleProgress();
+}
+
 // Only a quorum is asked to sync. The third witness gets the same changes later, with others,
 // unless the commit is overdue.
 void FactLog::RequestWitnessSyncs(Duration sync_delay) {
@@ -201,9 +212,14 @@ void FactLog::AdvanceCommit() {
   hedge_timer_.Stop();
   if (!hedge_times_.empty()) hedge_timer_.Set(hedge_times_.begin()->first);
 
-  while (!waiters_.empty() && waiters_.front().sequence <= committed_sequence_) {
-    const Waiter waiter = std::move(waiters_.front());
-    waiters_.pop_front();
+  RunWaiters(replication_waiters_);
+  RunWaiters(waiters_);
+}
+
+void FactLog::RunWaiters(std::deque<Waiter>& waiters) {
+  while (!waiters.empty() && waiters.front().sequence <= committed_sequence_) {
+    const Waiter waiter = std::move(waiters.front());
+    waiters.pop_front();
     if (waiter.is_latency_sample) {
       const Duration latency = services_.now - waiter.start_time;
       commit_latency_ +=

@@ -81,6 +81,8 @@ class FactLog final : private WitnessGroup::Delegate {
   // Calls `callback` from a timer, once the changes so far are committed and everything else in
   // this host's log is durable. All the syncs run in parallel, and start within `sync_delay`.
   void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
+  // The same, but it waits only for the witnesses, so it also ends if this host's disk has failed.
+  void WaitUntilReplicated(std::optional<Duration> sync_delay, std::function<void()> callback);
   // Calls `callback` once the witnesses have shown that no other daemon has replaced this one. Only
   // then does the absence of a fact mean that it was erased. It can drop `callback`, so the
   // caller's peer must repeat its request.
@@ -137,6 +139,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void RequestWitnessSyncs(Duration sync_delay);
   void HedgeCommit();
   void AdvanceCommit();
+  void RunWaiters(std::deque<Waiter>& waiters);
   void EraseObsoleteFacts(FactVersion erased_version);
   void AdvanceCatchUp();
   void CheckClocks();
@@ -171,7 +174,8 @@ class FactLog final : private WitnessGroup::Delegate {
   uint64_t barrier_sequence_ = 0;
   Time commit_time_;  // Of the last commit, or of the start of the wait for the next.
   std::deque<FactChange> uncommitted_changes_;
-  std::deque<Waiter> waiters_;  // They wait only for the witnesses.
+  std::deque<Waiter> waiters_;              // They wait only for the witnesses.
+  std::deque<Waiter> replication_waiters_;  // Separate, so that a lazy one delays no commit.
   // When the deferred witness is asked to sync too, unless the sequence is committed by then.
   absl::btree_set<std::pair<Time, uint64_t>> hedge_times_;
   HostId deferred_witness_ = kUnknownHost;
