@@ -162,5 +162,16 @@ TEST_F(QuorumTest, RunningWitnessThatIgnoresARemovedOwnerIsNotLagging) {
   EXPECT_GT(CountLaggingWitnesses(), 0U);
 }
 
+TEST_P(ReusedIdTest, IdWithoutFactsCanBeReusedAfterItsWitnessesHaveLeftUndeclared) {
+  StartCluster(7);
+  cluster->RunFor(10s);
+  DrainAndRemoveHost(0, GetParam());
+  for (const HostId host : {1, 2, 3}) DrainAndRemoveHost(host, /*is_declared=*/false);
+  AddHosts({0});
+  cluster->RunFor(5s);
+  ASSERT_EQ(GetHost(0).GetMetrics().catching_up, 0U);
+  EXPECT_TRUE(IsReadable(StoreCoflow()));
+}
+
 }  // namespace
 }  // namespace coflow

@@ -91,10 +91,12 @@ size_t CopyMirror::CountUnmirroredCopies() const {
   return total_count;
 }
 
-size_t CopyMirror::CountRequiredCopies() const {
+size_t CopyMirror::CountRequiredCopies(
+    absl::FunctionRef<bool(HostId)> has_left_without_flows) const {
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    if (!services_.options.membership->IsRemoved(receiver) && !IsHandedOver(receiver))
+    if (!services_.options.membership->IsRemoved(receiver) && !IsHandedOver(receiver) &&
+        !has_left_without_flows(receiver))
       total_count += copy_count;
   }
   return total_count;

@@ -335,6 +335,9 @@ void Inventory::ScheduleExpiry(Holding& holding) {
       retention += Scale(spec.timeout, 2 * kClockRateTolerance);
       if (spec.finish_late) retention += Scale(options.copy_retention, 1 + 2 * kClockRateTolerance);
     }
+  } else if (holding.state == HoldingState::kExpiring && holding.CountListedFlows() == 0 &&
+             !holding.outcome.IsFailure(holding.spec)) {
+    retention = options.missed_retention;  // No Read can get a flow or a miss from it.
   } else if (holding.state == HoldingState::kExpiring && retention == 0s) {
     // A job that has waited long for its flows may need as long to use those that arrived.
     retention =

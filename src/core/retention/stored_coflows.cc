@@ -721,8 +721,10 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.receiving_coflows = receiver_.GetCoflowCount();
   metrics.outbound_coflows = sender_.CountCoflows();
   metrics.sending_coflows = sender_.GetSendingCount();
-  metrics.required_copies =
-      mirror_.CountRequiredCopies() + copy_receiver_.GetTransferCount() + pending_response_count_;
+  metrics.required_copies = mirror_.CountRequiredCopies([&](HostId receiver) {
+    return witness_.HasOwnerLeftWithoutFlows(receiver);
+  }) + copy_receiver_.GetTransferCount() +
+                            pending_response_count_;
   metrics.unrecorded_outcomes =
       lead_.CountUncommittedCoflows() +
       std::max(announcer_.CountUnacknowledgedSuccesses(), lead_.CountUnwrittenAcknowledgements());

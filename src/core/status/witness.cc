@@ -78,16 +78,21 @@ const FactTable* Witness::FindAbsentOwnerTable(HostId owner) const {
   return &replica->second.table;
 }
 
+bool Witness::HasOwnerLeftWithoutFlows(HostId owner) const {
+  const auto replica = replicas_.find(owner);
+  return replica != replicas_.end() && replica->second.coordinator != owner &&
+         replica->second.is_verified && replica->second.session.has_durable_watermark &&
+         HasLeftWithoutFlows(*services_.options.membership, owner, replica->second.table);
+}
+
 Duration Witness::ConvertTicks(int tick_count) const {
   return tick_count * GetWitnessTickInterval(services_.options);
 }
 
-// If a removed owner has had facts, a new host with its id depends on the watermark.
-bool Witness::IsNeeded(const Replica& replica) const {
+// A new host with the id of a removed owner depends on the watermark, and on a quorum of the set.
+bool Witness::IsNeeded(const Replica& replica) {
   const FactTable& table = replica.table;
-  return (!table.GetFacts().empty() || table.GetWatermark() != FactVersion{}) &&
-         (services_.options.membership->Contains(replica.owner) ||
-          NeedsHeartbeats(table, table.GetWitnesses()));
+  return !table.GetFacts().empty() || table.GetWatermark() != FactVersion{};
 }
 
 // The other voters have left the cluster too, or run release 0.5.0, which ignores such an owner.

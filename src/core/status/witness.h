@@ -39,6 +39,8 @@ class Witness {
   WitnessGroup* FindDeputyGroup(HostId owner);
   // The committed facts of an owner that has left the cluster file. Null except on its deputy.
   [[nodiscard]] const FactTable* FindAbsentOwnerTable(HostId owner) const;
+  // Whether a deputy has filled this host's replica of `owner`, and HasLeftWithoutFlows holds.
+  [[nodiscard]] bool HasOwnerLeftWithoutFlows(HostId owner) const;
   void AddGauges(NodeMetrics& metrics) const;
 
  private:
@@ -90,10 +92,10 @@ class Witness {
   // Whether this host may store the ballot of `request`.
   [[nodiscard]] static bool MayVote(const Replica& replica, const WitnessOpenFrame& request);
   // Whether the owner's facts or its watermark depend on this replica.
-  [[nodiscard]] bool IsNeeded(const Replica& replica) const;
+  [[nodiscard]] static bool IsNeeded(const Replica& replica);
   // Whether the owner has left without flows, and its deputy finds no quorum. No gauge counts that.
   [[nodiscard]] bool IsAbandoned(const Replica& replica) const;
-  [[nodiscard]] bool ExpectsHeartbeats(const Replica& replica) const {
+  [[nodiscard]] static bool ExpectsHeartbeats(const Replica& replica) {
     return IsNeeded(replica) && NeedsHeartbeats(replica.table, replica.table.GetWitnesses());
   }
   // See WitnessStateFrame::may_erase_facts.

@@ -143,6 +143,16 @@ class Cluster:
         result = self.run_command(host, "reload")
         require_condition(result.returncode == 0, f"reload of host {host}: {result.stderr}")
 
+    def drain_and_remove_host(self, host: int) -> None:
+        """Follows docs/operations.md, without an entry in removed_host_ids."""
+        drained = self.run_command(host, "drain", "--timeout", "40s")
+        require_condition(drained.returncode == 0, f"drain of host {host}: {drained.stdout}")
+        self.stop_host(host)
+        self.erase_data_directory(host)
+        for other_host in self.processes:
+            self.reload_host(other_host, self.processes)
+        require_condition(self.wait_for_repair(), f"the gauges are not 0 without host {host}")
+
     def make_command(self, host, *arguments):
         return [
             self.build_directory / "bin/coflow",
