@@ -219,10 +219,12 @@ struct WitnessStateFrame {
 // Witness to coordinator: requests a WitnessOpenFrame.
 struct WitnessNoticeFrame {
   HostId owner = kUnknownHost;
+  bool is_draining = false;  // Set only by a witness that cannot write, and so sends no state.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner);
+    SerializeTrailingFields(codec, is_draining);
   }
 };
 

@@ -450,7 +450,7 @@ void StoredCoflows::AnswerHeartbeatsIfDrained() {
   }
   for (auto& [holder, frame] : std::exchange(last_heartbeats_, {})) {
     ++pending_response_count_;
-    facts_.WaitUntilCommitted(0s, [this, peer = holder, heartbeat = std::move(frame)] {
+    facts_.WaitUntilReplicated(0s, [this, peer = holder, heartbeat = std::move(frame)] {
       --pending_response_count_;
       ObsoleteCopiesFrame response{{heartbeat.time}};
       std::ranges::copy_if(heartbeat.keys, std::back_inserter(response.keys), [&](CoflowKey key) {

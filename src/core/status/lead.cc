@@ -459,7 +459,7 @@ void Lead::SetDraining(bool is_draining) {
 void Lead::CommitIfDraining() {
   if (!is_draining_) return;
   ++drain_commit_count_;
-  facts_.WaitUntilCommitted(0s, [this] { --drain_commit_count_; });
+  facts_.WaitUntilReplicated(0s, [this] { --drain_commit_count_; });
 }
 
 size_t Lead::CountUnwrittenAcknowledgements() const {

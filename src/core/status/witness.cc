@@ -168,7 +168,10 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   if (known != nullptr && !MayVote(*known, frame))
     return transmitter_.Post(peer, DescribeReplica(known, peer, frame));
   // The coordinator repeats the frame, and in the end replaces a host that cannot write.
-  if (log_.GetStore().GetWriteError()) return;
+  if (log_.GetStore().GetWriteError()) {
+    if (known != nullptr) NoteUnstoredSet(found->second, peer, frame);
+    return;
+  }
   Replica& replica = GetReplica(frame.owner);
   if (peer != host) replica.deputy.reset();
   WitnessSet witnesses = frame.witnesses;
@@ -182,6 +185,7 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   replica.table.StoreVote(frame.ballot, witnesses);
   RecordContact(replica, peer);
   replica.needs_review = false;
+  replica.is_replaced = false;
   replica.may_leave = frame.may_leave;
   // StartDiscard can have ended the session of a request whose response was lost.
   if (frame.request_id != replica.session.request_id ||
@@ -196,6 +200,20 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
         state.clock.time = services_.now;
         if (replica.session.request_id == state.request_id) transmitter_.Post(peer, state);
       });
+}
+
+void Witness::NoteUnstoredSet(Replica& replica, HostId peer, const WitnessOpenFrame& frame) {
+  if (IsOtherHistory(replica, frame) ||
+      frame.witnesses.version < replica.table.GetWitnesses().version)
+    return;
+  replica.is_replaced = !IsWitness(frame.witnesses, services_.options.host);
+  replica.may_leave = frame.may_leave;
+  // No WitnessStateFrame tells the coordinator of the drain.
+  if (is_draining_ && !replica.is_replaced && !replica.may_leave &&
+      services_.now >= replica.drain_notice_time + ConvertTicks(1)) {
+    replica.drain_notice_time = services_.now;
+    transmitter_.Post(peer, WitnessNoticeFrame{replica.owner, /*is_draining=*/true});
+  }
 }
 
 Witness::Replica* Witness::FindSession(HostId peer, HostId owner, uint64_t session) {
@@ -437,7 +455,9 @@ void Witness::ConfirmCoordinators() {
 void Witness::AddGauges(NodeMetrics& metrics) const {
   for (const auto& [owner, replica] : replicas_) {
     metrics.witness_facts += replica.table.GetFacts().size();
-    if (!IsNeeded(replica) || IsAbandoned(replica)) {
+    // Nobody monitors a replica without facts, and a host that cannot write is no deputy.
+    const bool is_lost = peers_.HasFailedDisk() && !ExpectsHeartbeats(replica);
+    if (!IsNeeded(replica) || replica.is_replaced || is_lost || IsAbandoned(replica)) {
       metrics.witnessed_hosts += successes_.IsAwaited(owner);
       continue;
     }

@@ -65,6 +65,7 @@ class Witness {
     FactVersion owner_watermark;
     bool is_verified = false;  // See WitnessStateFrame.
     bool may_leave = false;    // See WitnessOpenFrame.
+    bool is_replaced = false;  // By a set that this host could not store.
     HostId coordinator;        // The host of the stored ballot, as far as this incarnation knows.
     Time contact_time;         // Of its last frame.
     std::optional<BootId> coordinator_boot_id;  // The sender of that frame.
@@ -102,6 +103,8 @@ class Witness {
   [[nodiscard]] bool MayEraseFacts(HostId owner) const;
   [[nodiscard]] Duration ConvertTicks(int tick_count) const;
 
+  // For a frame that this host cannot store. It changes only what the gauges count.
+  void NoteUnstoredSet(Replica& replica, HostId peer, const WitnessOpenFrame& frame);
   void AcknowledgeWrite(Replica& replica, const Session& written);
   void RecordContact(Replica& replica, HostId coordinator);
   void SendDrainNotice(Replica& replica);

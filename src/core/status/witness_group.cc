@@ -701,13 +701,15 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
   if (link->HandleState(frame)) delegate_.HandleSession(*link);
 }
 
-void WitnessGroup::HandleFrame(HostId peer, const WitnessNoticeFrame& /*frame*/) {
+void WitnessGroup::HandleFrame(HostId peer, const WitnessNoticeFrame& frame) {
   if (state_ == CoordinatorState::kResigned) return;
   storeless_hosts_.erase(peer);
   if (search_) search_->QueryHost(peer);
   if (state_ == CoordinatorState::kSearching) return;
   WitnessLink* link = FindLink(peer);
   if (link == nullptr && IsMergingHistories()) return;
+  if (frame.is_draining && link != nullptr && IsWitness(GetWitnessSet(), peer))
+    link->is_draining = true;
   link != nullptr ? link->RequestState() : void(AddLink(peer));
   StartHeartbeats();
 }

@@ -1,0 +1,40 @@
+// A host whose disk has failed can finish a drain.
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+TEST_F(QuorumTest, HostWithAFailedDiskDrains) {
+  for (const size_t host_count : {3, 4, 6}) {
+    for (const Duration delay : {0s, 40s}) {
+      SCOPED_TRACE(testing::Message() << host_count << " " << delay / 1s);
+      StartCluster(host_count);
+      sender = 1;
+      const Coflow kept = StoreCoflow();
+      const Coflow released = Launch(2, {.timeout = 5s, .flows = {{0, 1, 2}}}, kFlowBytes);
+      ExpectOnTime(Launch(1, {.timeout = 5s, .flows = {{0, 2, 0}}}, kFlowBytes));
+      cluster->RunFor(5s);
+      ASSERT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{released.spec})), std::nullopt);
+      GetHost(1).GetFileSystem().FailAfterOperations(0);
+      LaunchCoflow();  // Causes a write.
+      cluster->RunFor(delay);
+      GetHost(1).SetDraining(true);
+      cluster->RunFor(40s);
+      const NodeMetrics metrics = GetHost(1).GetMetrics();
+      EXPECT_EQ(metrics.witnessed_hosts, 0U);
+      EXPECT_EQ(metrics.required_copies, 0U);
+      EXPECT_EQ(CountDrainWork(metrics), 0U);
+      // In a smaller cluster, no host can replace it as a witness.
+      EXPECT_EQ(CountLaggingWitnesses() == 0, host_count > 4);
+      GetHost(1).Kill();
+      cluster->OmitMembers({1});
+      cluster->RunFor(30s);
+      EXPECT_EQ(CountLaggingWitnesses(), 0U);
+      Restart(0, /*wipe_disk=*/true);
+      EXPECT_TRUE(IsReadable(kept));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace coflow
