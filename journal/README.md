@@ -10,6 +10,7 @@ Each `bug-NNN-*.md` records one bug: who found it, how it showed, its cause, its
 whether it is fixed. The README lists the [open ones](../README.md#known-issues).
 
 - [A campaign of long, overlapping faults](durability-campaign.md)
+- [Why a reused id can report lost flows](expired-copies.md)
 
 ## Gathers
 

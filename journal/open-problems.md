@@ -36,7 +36,6 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
-- Reusing a declared id after its copies have expired raises `flows_lost` for the old host's flows.
 - Large requests sometimes stall for 3 s at 2% loss. A request for several shards of one host counts in its quota once for each.
 
 ## The independent check

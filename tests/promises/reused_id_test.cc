@@ -173,5 +173,22 @@ TEST_P(ReusedIdTest, IdWithoutFactsCanBeReusedAfterItsWitnessesHaveLeftUndeclare
   EXPECT_TRUE(IsReadable(StoreCoflow()));
 }
 
+TEST_F(QuorumTest, NewHostReportsOnlyUnreleasedFlowsWhoseCopiesHaveExpired) {
+  const Coflow kept = StoreCoflow();
+  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+  cluster->RunFor(10s);
+  RemoveHosts({0});
+  cluster->RunFor(100s);
+  // This delays the erasure of the manifests.
+  Restart(GetHost(2).GetMetrics().held_copies == 0 ? 2 : 3);
+  cluster->RunFor(cluster->GetOptions().node.copy_retention - 50s);
+  AddHosts({0});
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHost(0).GetMetrics().flows_lost, 1U);
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{kept.spec})), ErrorCode::kDataLoss);
+  EXPECT_EQ(ReleaseCoflow(kept), std::nullopt);
+  EXPECT_EQ(GetHost(0).GetMetrics().inbound_coflows, 0U);
+}
+
 }  // namespace
 }  // namespace coflow
