@@ -27,18 +27,20 @@ That shortens the wrong answer, but cannot prevent it. It adopts only records of
 | The other hosts have forgotten the coflow, `retry_period` after its release | Their state is that of hosts that never got its list or flows. |
 | The holder has no copy of a flow whose release is undone | The same holds if the flow is unreleased and the holder has lost its disk. This is then the last copy. |
 | Witnesses of a cluster of two or three are empty | Inside the fault model, one can have lost its disk while the other was never filled. |
+| A restored receiver has a replaced manifest, and the success has no digest (K917) | The lead of a short coflow records none, and a lead that adopts a success has lost it. |
 | The only host with the commit is silent | It cannot be told from a lost one, for which nobody may wait. When it returns, its releases are adopted unless their records had expired. Its outcomes are not. |
 
 **The campaign's exemptions** were five whole checks. A violation is now exempt only if the simulated disks show that a loss took the last replica of
 a flow, manifest, release, status or erasure of that coflow; see `DiskLossExemptions`. That is judged for the coflow and receiver, not for the
 single flow or moment. Leaks are not exempt, once the ended coflows that the hosts list have been released. Seeds 1 to 3,000 pass, so each
-wrong answer in them follows such a loss. The rules were refined on those seeds; of 1,500 others, from 71000001, three fail:
+wrong answer in them follows such a loss. The rules were refined on those seeds; later seeds found K839, K888, K901, K902 and K917. These are reported too, at commit 6172504,
+but no host can tell them from a run inside the fault model:
 
-| Seed | What happens |
-|---|---|
-| 71000397 | `P2/conflict`. The lead is the only receiver, and loses the success with all its witnesses. Some other disk still has a record of it, which was not identified. |
-| 71000555 | `progress` and `leak`. After several restores, one more old disk makes host 0 conclude that another daemon has run as it. It fails requests with `unavailable`, and asks for a restart (K839). |
-| 71001062 | `P1/two-attempts`. All three disks of the cluster lose a success. The coflow then misses, and its partial result has an attempt that the success had rejected. |
+| Seed | What happens | The run that looks the same |
+|---|---|---|
+| 71001062 | `P1/two-attempts`. All three disks of the cluster lose a success. The coflow then misses, and its partial result has an attempt that the success had rejected. | Power failed at the time of the two old disks, and the third host lost its disk. |
+| 75050073 | `P1/read-after-release`. Of three hosts, one gets an empty disk, and the receiver and the other witness get disks from before the release of one flow. | The same, with no release. |
+| 75120192 | `P1/read-after-release`. A lead loses all replicas of a running coflow, and starts a new history. A receiver releases that coflow, and the record expires. It then gets an old disk, which has the flow and the lead's first history, so the coflow resumes. | A wrong cluster file made the lead start a second history, and the receiver had not sealed its manifest. |
 
 **Cost.** After two witnesses have lost their disks, a lead that restarts before it has refilled them ends its running bulk coflows. A bulk coflow
 resumes one round trip later, or an eighth of `outcome_timeout` later if a receiver is silent or catching up.

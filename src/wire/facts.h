@@ -100,12 +100,24 @@ struct ManifestDigest {
   }
 };
 
-// Why flows from a data directory of a release up to 0.3.0 are kept, but not delivered.
+// FactKind::kLead, index 65536 + receiver / 32, as a std::vector.
+struct AcceptedManifest {
+  HostId receiver = kUnknownHost;
+  uint64_t sum = 0;  // As in ManifestDigest; 0 if the receiver has not reported it.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(receiver, Fixed64{sum});
+  }
+};
+
+// Why flows are kept, but not delivered. The directories are those of releases up to 0.3.0.
 enum class Quarantine : uint8_t {
   kNone,
   kMayBeReleased,  // The directory is either a backup or from after a rollback.
   kOtherReceiver,  // The directory was another host's.
   kAbsent,         // A later directory lacked the flows, and may be from after their release.
+  kOtherAttempts,  // The success has accepted a later manifest, which is lost.
 };
 
 // The ReceiverFact::legacy_sequence of a coflow that its lead has resumed, and that no converted
@@ -153,7 +165,7 @@ struct ReceiverFact {
     if (is_present(has_suffix)) codec(quarantine);
     if (is_present(legacy_sequence > 0 || has_expired_unsealed)) codec(legacy_sequence);
     if (is_present(has_expired_unsealed)) codec(has_expired_unsealed);
-    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kAbsent);
+    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kOtherAttempts);
   }
 };
 

@@ -117,6 +117,7 @@ struct HostState {
   std::optional<std::vector<FlowId>> late_flows;
   std::optional<FlowStage> late_stage;  // After a miss; see LateReceiver.
   uint32_t assigned_flow_count = 0;     // See ReceiverFact. ReportFrame encodes it.
+  uint64_t manifest_sum = 0;  // Of a bulk coflow's synced manifest. ReportFrame encodes it.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -153,8 +154,10 @@ struct ReportFrame {
     codec(Fixed64{key}, state, query);
     if (query) SerializeTrailingFields(codec, outcome);
     SerializeTrailingFields(codec, has_late_offer);
-    if (Codec::kIsDecoder || state.assigned_flow_count > 0)
+    if (Codec::kIsDecoder || state.assigned_flow_count > 0 || state.manifest_sum != 0)
       SerializeTrailingFields(codec, state.assigned_flow_count);
+    if (Codec::kIsDecoder || state.manifest_sum != 0)
+      SerializeTrailingFields(codec, Fixed64{state.manifest_sum});
     codec.Require(!query || (ValidateSpec(query->spec) && ComputeKey(query->spec) == key));
   }
 };
@@ -172,12 +175,16 @@ struct StatusFrame {
   std::optional<HostId> unreachable_receiver;
   // The lead has no clock with the deadline, so `time_left` is only a substitute.
   bool is_deadline_lost = false;
+  uint64_t manifest_sum = 0;  // With a success: see AcceptedManifest.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
           unreachable_receiver);
-    if (Codec::kIsDecoder || is_deadline_lost) SerializeTrailingFields(codec, is_deadline_lost);
+    if (Codec::kIsDecoder || is_deadline_lost || manifest_sum != 0)
+      SerializeTrailingFields(codec, is_deadline_lost);
+    if (Codec::kIsDecoder || manifest_sum != 0)
+      SerializeTrailingFields(codec, Fixed64{manifest_sum});
   }
 };
 
@@ -223,10 +230,13 @@ struct LeadFactFrame {
   Outcome outcome;            // With the moves.
   bool is_from_lead = false;  // The source has synced this version in a session of the lead.
   uint32_t flow_count = 0;    // See GetTargetFlowCount.
+  uint64_t manifest_sum = 0;  // See AcceptedManifest.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(lead, Fixed64{key}, witnesses, watermark, version, outcome, is_from_lead, flow_count);
+    if (Codec::kIsDecoder || manifest_sum != 0)
+      SerializeTrailingFields(codec, Fixed64{manifest_sum});
   }
 };
 

@@ -93,7 +93,7 @@ TEST_F(LeadRecoveryTest, LongListSurvivesTheLossOfTheDiskAndIsErasedAfterTheSucc
     cluster->RunFor(1s);
   }
   ExpectCompletion(coflow);
-  EXPECT_EQ(GetHost(0).GetMetrics().own_facts, 2U);
+  EXPECT_EQ(GetHost(0).GetMetrics().own_facts, 3U);  // The status, receivers and digests.
 }
 
 TEST_F(LeadRecoveryTest, MovedCoflowResumesAfterItsLostReceiverIsRemoved) {

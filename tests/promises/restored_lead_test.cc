@@ -168,5 +168,37 @@ TEST_F(RestoredLeadTest, NewReceiverDoesNotDeliverItsEarlierListAsComplete) {
   }
 }
 
+// Host 4 and its witnesses return to disks on which it has sealed an attempt that was later
+// replaced.
+TEST_F(RestoredLeadTest, RestoredReceiverDoesNotDeliverAReplacedAttemptAsComplete) {
+  for (const std::string_view lead_fault : {"none", "restart", "crash"}) {
+    for (const uint64_t second_size : {kFlowBytes, kFlowBytes + 1}) {
+      SCOPED_TRACE(testing::Message() << lead_fault << " " << second_size);
+      OpenAndBackUp();
+      Send(coflow, {0, 4, 8}, kFlowBytes);
+      cluster->RunFor(3s);
+      backups.clear();
+      for (const HostId host : {4, 5, 6, 7})
+        backups[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+      GetHost(8).LosePower();
+      Restart(4, /*wipe_disk=*/true);
+      Send(coflow, coflow.flows[1], kFlowBytes);
+      ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], second_size)), std::nullopt);
+      cluster->RunFor(3s);
+      StartHosts({8});
+      if (lead_fault == "restart") Restart(0);
+      if (lead_fault == "crash") GetHost(0).Kill();
+      RestoreBackups();
+      const bool is_replaced = second_size != kFlowBytes;
+      for (int start_count = 0; start_count < 2; ++start_count) {
+        EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})),
+                  is_replaced ? std::optional(ErrorCode::kDataLoss) : std::nullopt);
+        Restart(4);
+      }
+      EXPECT_EQ(GetError(Send(coflow, {0, 4, 8}, kFlowBytes)).has_value(), is_replaced);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -13,6 +13,13 @@ Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine) {
                      spec.id)
         .value();
   }
+  if (quarantine == Quarantine::kOtherAttempts) {
+    return MakeError(ErrorCode::kDataLoss,
+                     "coflow {} has succeeded with other attempts than this host has, because it "
+                     "and its witnesses have returned to old disks",
+                     spec.id)
+        .value();
+  }
   if (quarantine == Quarantine::kAbsent) {
     return MakeError(ErrorCode::kOutcomeUnknown,
                      "coflow {} may have been released after a rollback, because a data directory "
@@ -292,6 +299,12 @@ void Inventory::SetQuarantine(Holding& holding, Quarantine quarantine) {
   NoteChange(holding.key);
 }
 
+void Inventory::CheckAcceptedManifest(CoflowKey key, uint64_t accepted_sum) {
+  Holding* holding = accepted_sum == 0 ? nullptr : FindHolding(key);
+  if (holding != nullptr && holding->was_sealed && holding->digest.sum != accepted_sum)
+    SetQuarantine(*holding, Quarantine::kOtherAttempts);
+}
+
 void Inventory::DeferRetention(Holding& holding, Time start_time) {
   holding.min_retention_start = start_time;
   if (holding.expiry_timer.IsSet()) ScheduleExpiry(holding);
@@ -388,7 +401,8 @@ ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt&
                        /*is_released=*/!holding.NeedsCopies() && !holding.is_release_pending &&
                            !holding.MayHaveSucceededElsewhere(),
                        holding.outcome};
-  if (holding.outcome.IsSuccess() && holding.was_sealed) receipt.result = AttemptResult::kAccepted;
+  if (holding.outcome.IsSuccess() && holding.HasAcceptableManifest())
+    receipt.result = AttemptResult::kAccepted;
   if (holding.is_moved) receipt.result = AttemptResult::kMoved;
   return receipt;
 }
@@ -397,7 +411,7 @@ ReceiptFrame Inventory::MakeReceipt(const Holding& holding, const Attempt& attem
   ReceiptFrame receipt = MakeListedReceipt(holding, attempt);
   // No later Receipt can judge the attempt if a success has no manifest, so the sender must not
   // poll.
-  receipt.outcome.is_unknown |= holding.outcome.IsSuccess() && !holding.was_sealed;
+  receipt.outcome.is_unknown |= holding.outcome.IsSuccess() && !holding.HasAcceptableManifest();
   if (receipt.result != AttemptResult::kAccepted) return receipt;
   const Manifest* manifest = holding.manifest.get();
   Manifest reread(facts_, holder_monitor_, holding.key, holding.spec.recomputable);

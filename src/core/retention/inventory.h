@@ -48,6 +48,10 @@ struct Holding {
     if (outcome.IsSuccess()) return !was_sealed;
     return CanResume(spec) && (outcome.is_unknown || outcome.IsFinal(spec));
   }
+  // Whether a success accepts the attempts of the manifest.
+  [[nodiscard]] bool HasAcceptableManifest() const {
+    return was_sealed && quarantine != Quarantine::kOtherAttempts;
+  }
   // Whether the flows must have second copies.
   [[nodiscard]] bool NeedsCopies() const {
     return !spec.recomputable && state >= HoldingState::kOpen && state <= HoldingState::kRetained;
@@ -152,6 +156,8 @@ class Inventory {
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
   void SetQuarantine(Holding& holding, Quarantine quarantine);
+  // Quarantines a sealed holding whose digest differs from `accepted_sum`, unless that is 0.
+  void CheckAcceptedManifest(CoflowKey key, uint64_t accepted_sum);
   // The retention of `holding` starts no earlier than `start_time`.
   void DeferRetention(Holding& holding, Time start_time);
 

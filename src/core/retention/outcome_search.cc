@@ -199,6 +199,7 @@ void OutcomeSearch::HandleResponse(HostId peer, const LeadFactFrame& frame) {
   if (!is_final && (!has_all_responses || AwaitsDeputy(search))) return;
   Holding* holding = inventory_.FindHolding(frame.key);
   if (is_final && IsEligible(holding)) {
+    inventory_.CheckAcceptedManifest(frame.key, success->manifest_sum);
     inventory_.RecordAssignment(*holding, success->flow_count);
     inventory_.RecordOutcome(*holding, success->outcome);
   }

@@ -291,7 +291,8 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
         .value();
   }
   if (holding != nullptr && holding->quarantine != Quarantine::kNone) {
-    if (holding->quarantine == Quarantine::kMayBeReleased || operation.kind != Kind::kReadAnyStatus)
+    if (holding->quarantine == Quarantine::kMayBeReleased ||
+        holding->quarantine == Quarantine::kOtherAttempts || operation.kind != Kind::kReadAnyStatus)
       return MakeQuarantineError(spec, holding->quarantine);
   } else if (outcome.IsFinal(spec)) {
     operation.data.status = outcome.ending;

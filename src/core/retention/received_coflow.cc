@@ -198,6 +198,7 @@ void ReceivedCoflow::HandleChange() {
   if (holding != nullptr) view_->host_state.assigned_flow_count = holding->assigned_flow_count;
   if (inventory.IsKnown(GetKey())) {
     if (view_->IsMoved(services_.options.host)) inventory.MarkMoved(GetKey());
+    inventory.CheckAcceptedManifest(GetKey(), view_->GetAcceptedManifestSum());
     // Without this host's manifest, and past the deadline, the coflow cannot have succeeded.
     const bool is_hopeless = view_->GetState() == ViewState::kLeadSilent &&
                              (holding == nullptr || !(holding->was_sealed || spec.finish_late));
@@ -272,6 +273,7 @@ void ReceivedCoflow::AdvanceSync() {
   } else if (holding_->manifest->CountAbsentFlows() == 0) {
     SetState(state_, ReceiveState::kSynced);
     view_->host_state.synced_flow_count = listed_count_;
+    if (CanResume(spec)) view_->host_state.manifest_sum = holding_->digest.sum;
     view_->ReportLazily();
   }
 }

@@ -205,6 +205,7 @@ Outcome StoredCoflows::FindLaterOutcome(const StatusFrame& frame) {
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
+  inventory_.CheckAcceptedManifest(frame.key, frame.manifest_sum);
   follower_.HandleStatus(peer, frame);
   receiver_.HandleStatus(peer, frame);
   sender_.MergeOutcome(frame.key, frame.outcome);

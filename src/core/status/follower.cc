@@ -159,6 +159,7 @@ void CoflowView::EndSilence() {
 
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   follower_.changed_keys_.push_back(key);
+  if (frame.manifest_sum != 0) accepted_manifest_sum_ = frame.manifest_sum;
   // The count only grows, until the flows are moved away.
   if ((frame.flow_count == 0U && frame.outcome.IsMoved(follower_.services_.options.host)) ||
       (flow_count_ != 0U && frame.flow_count > flow_count_))

@@ -54,6 +54,8 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   void QueryLead();
   // The lead has shown that it can decide.
   void EndSilence();
+  // See StatusFrame::manifest_sum.
+  [[nodiscard]] uint64_t GetAcceptedManifestSum() const { return accepted_manifest_sum_; }
   void ReportLazily();
   void QueryLeadAfter(Duration delay);
   // A relayed success lacks the flow count, so this queries the lead until it sends its own
@@ -85,6 +87,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   Follower& follower_;
   ViewState state_ = ViewState::kIdle;
   Outcome outcome_;
+  uint64_t accepted_manifest_sum_ = 0;
   // Not yet confirmed by the lead, which can have lost it together with its witnesses.
   std::optional<Outcome> relayed_success_;
   Time deadline_;

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "core/outcome_record.h"
+#include "core/status/accepted_manifests.h"
 #include "core/status/lead.h"
 #include "core/status/stored_shedding.h"
 
@@ -329,6 +330,8 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
     std::tie(participant.revocation_count, participant.synced_flow_count) =
         std::max(std::pair{participant.revocation_count, participant.synced_flow_count},
                  std::pair{state.revocation_count, state.synced_flow_count});
+    if (state.manifest_sum != 0 && state.synced_flow_count == participant.synced_flow_count)
+      participant.manifest_sum = state.manifest_sum;
     if (participant.is_superseded) participant.synced_flow_count = 0;
     is_egress_ready_ |= peer == spec_.lead && state.is_egress_ready;
     if (state_ == LeadState::kRunning && list_.receivers.contains(peer)) {
@@ -385,6 +388,8 @@ void LedCoflow::HandleRestart(HostId peer) {
   if (found == participants_.end() || state_ > LeadState::kRunning) return;
   if (list_.receivers.contains(peer) && IsSynced(peer)) ++unsynced_count_;
   found->second.synced_flow_count = found->second.revocation_count = 0;
+  found->second.manifest_sum = 0;
+  found->second.has_restarted = true;
   found->second.query_time.reset();
   // The other daemon may still replace the manifest, so only a later incarnation can report one.
   found->second.is_superseded = lead_.peers_.HasReturned(peer);
@@ -542,6 +547,17 @@ void LedCoflow::WriteReceiverFacts() {
     lead_.facts_.WriteFact(id, std::exchange(hosts, {}));
     ++id.index;
   }
+  if (!CanResume(spec_)) return;
+  std::vector<AcceptedManifest> manifests;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    const auto found = participants_.find(receiver);
+    const bool is_found = found != participants_.end();
+    // This host's own manifest is committed with the success.
+    if (receiver != spec_.lead &&
+        (!IsCurrentLead(GetServices(), spec_) || (is_found && found->second.has_restarted)))
+      manifests.push_back({receiver, is_found ? found->second.manifest_sum : 0});
+  }
+  WriteAcceptedManifests(lead_.facts_, key_, manifests);
 }
 
 void LedCoflow::ReadReceiverFacts() {
@@ -680,6 +696,8 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
       frame.flow_count = list_.receivers.empty() ? spec_.flow_count : list_.GetFlows(host).size();
   } else if (announced_.IsSuccess()) {
     frame.flow_count = GetFinalFlowCount(host);
+    if (CanResume(spec_))
+      frame.manifest_sum = FindAcceptedManifestSum(lead_.facts_.GetTable(), key_, host);
   } else if (is_moved && uncommitted_move_count_ == 0 && state_ == LeadState::kRunning) {
     frame.flow_count = list_.GetFlows(host).size();
   }

@@ -98,6 +98,8 @@ class LedCoflow {
     uint32_t synced_flow_count = 0;
     uint32_t revocation_count = 0;
     uint32_t assigned_flow_count = 0;
+    uint64_t manifest_sum = 0;
+    bool has_restarted = false;
     bool is_watching = false;
     bool is_superseded = false;  // Another daemon with its id has had the list since.
     bool is_ready = false;       // Its ingress port agrees to admission.

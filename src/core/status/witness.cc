@@ -1,5 +1,6 @@
 #include "core/status/witness.h"
 
+#include "core/status/accepted_manifests.h"
 #include "wire/facts.h"
 
 namespace coflow {
@@ -298,6 +299,7 @@ void Witness::HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
     response.outcome = fact->outcome;
     response.outcome.Merge(DescribeMoves(fact->moves));
     response.flow_count = GetTargetFlowCount(fact->moves, fact->target_flow_counts, peer);
+    response.manifest_sum = FindAcceptedManifestSum(table, frame.key, peer);
     response.is_from_lead =
         response.version.epoch == watermark.epoch && response.version <= watermark;
   }
