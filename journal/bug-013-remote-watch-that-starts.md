@@ -22,5 +22,5 @@ deadline on its clock, so only an `at_risk` at the start of every remote watch w
 carry no information. The same holds for a watch that starts within that half of a guard, or with a wrong reading.
 
 **Tests**: `LateWatchTest.NoticePrecedesTheDeadlineWithoutAReadingOfTheLeadsClock`,
-`SessionTest.EstimatesTheDeadlineOfALateWatchFromAnEarlierOne` and the script `status/second_late_watch_on_stopped_daemon`.
+`SessionTest.EstimatesTheDeadlineOfALateWatchFromAnEarlierOne`, which fails without the library's estimate, and the script `status/second_late_watch_on_stopped_daemon`.
 `tests/reproductions/status/late_watch_on_stopped_daemon.py` shows what remains, and is expected to fail.

@@ -21,4 +21,4 @@ thread without the library overslept by more than 25 ms in 43 of 150 sleeps, and
 
 **Cost**: On a saturated machine, `at_risk` comes earlier, and so more often. A timer that is 2 ms late costs a read of `/proc`.
 
-**Tests**: `RunQueueGuardTest`. `status/saturated_cpu_delays_notices` still failed in 3 of 3 runs, and is expected to fail.
+**Tests**: `RunQueueGuardTest` fails without the fix. `status/saturated_cpu_delays_notices` still failed in 3 of 3 runs, and is expected to fail.

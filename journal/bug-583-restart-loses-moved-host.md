@@ -18,5 +18,5 @@ the moved host continues its handshakes with such a peer. A peer of 0.5.0 does n
 **Cost**: Every peer sends a stopped host one Ping in 4 s, and eight more at first. A moved host does the same to each peer whose file has its
 old address, and so does a host whose source address a NAT changes.
 
-**Tests**: `AddressRecoveryTest.HandshakesResumeAfterAPeerHasShutDown` and `HandshakesContinueWhileAPeerHasAnOldAddress`.
+**Tests**: `AddressRecoveryTest.HandshakesResumeAfterAPeerHasShutDown` and `HandshakesContinueWhileAPeerHasAnOldAddress` fail without the fix.
 Scripts: `gather/restart_loses_moved_host`, and `gather/crash_loses_moved_host`, which held in 3 of 3 runs.

@@ -13,4 +13,5 @@ Severity: other
 
 **Cost.** None.
 
-**Tests.** Only the script `connectors/dask_query_check_fails_after_main_thread`.
+**Tests.** `test_query_is_repeated_after_the_main_thread_has_ended` fails if the blocking client's check uses an executor. No test covers the asynchronous
+client's thread. Script: `connectors/dask_query_check_fails_after_main_thread`.

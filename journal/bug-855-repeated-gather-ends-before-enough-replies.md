@@ -13,5 +13,5 @@ Severity: other
 
 **Cost.** None.
 
-**Tests.** `GatherSessionTest.RepeatedGatherDoesNotCountTheReplyOfAFailedShard`, which was not run without the fix.
+**Tests.** `GatherSessionTest.RepeatedGatherDoesNotCountTheReplyOfAFailedShard` fails without the fix.
 Script: `clients/repeated_gather_ends_before_enough_replies`.

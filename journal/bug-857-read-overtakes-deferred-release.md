@@ -13,5 +13,5 @@ Severity: wrong answer
 
 **Cost.** They also wait for the earlier `Read`. For other requests, see K940.
 
-**Tests.** `SessionTest.ReleaseWaitsForEveryRepetitionOfAnEarlierRead`, which asserted the opposite order before the
-fix. Script: `clients/read_overtakes_deferred_release`.
+**Tests.** `SessionTest.ReleaseWaitsForEveryRepetitionOfAnEarlierRead` fails without the fix; it asserted the opposite order
+before. Script: `clients/read_overtakes_deferred_release`.

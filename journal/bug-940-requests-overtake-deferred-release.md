@@ -22,4 +22,4 @@ a coflow is repeated after the `Release`. The exception is deleted.
 the next coflow; upgrade the daemon before the job's library.
 
 **Tests.** `PendingReleaseTest`, `SessionTest.NodeKnowsOfADeferredReleaseUntilItsResult`, `.ListWaitsForAnEarlierDeferredReleaseOfAnEndedCoflow` and
-`ReleasedMessagesTest.PendingReleaseIsTheStatusRequestOfAShedCoflow`. The script `clients/open_overtakes_deferred_release` fails without the fix.
+the script `clients/open_overtakes_deferred_release` fail without the fix. `ReleasedMessagesTest.PendingReleaseIsTheStatusRequestOfAShedCoflow` fixes the encoding.

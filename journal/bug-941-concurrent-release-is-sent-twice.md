@@ -14,4 +14,4 @@ then deferred that `Release` as for K840, and sent it again.
 
 **Cost.** None.
 
-**Tests.** `SessionTest.ReleaseThatTheDriverHasWrittenIsNotSentAgainAfterARead`.
+**Tests.** `SessionTest.ReleaseThatTheDriverHasWrittenIsNotSentAgainAfterARead` fails without the fix.

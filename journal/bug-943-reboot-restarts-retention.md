@@ -18,5 +18,5 @@ the cause of K32. Without a retention there are no readings, so that an idle hos
 
 **Cost.** A new record type, 17, and one small write every 10 s while a retention runs.
 
-**Tests.** `OutcomeTest.RebootsKeepTheElapsedPartOfARetention`. Script: `retention/reboot_restarts_retention`.
+**Tests.** `OutcomeTest.RebootsKeepTheElapsedPartOfARetention` fails without the fix. Script: `retention/reboot_restarts_retention`.
 `retention/downtime_prolongs_retention` shows what remains, and is expected to fail.

@@ -14,4 +14,4 @@ hello the daemon had not read yet.
 
 **Cost.** None.
 
-**Tests.** `ClientServerLimitTest.RestartIsAnnouncedBeforeTheClientsHelloIsRead`. Script: `clients/planned_restart_fails_new_client`.
+**Tests.** `ClientServerLimitTest.RestartIsAnnouncedBeforeTheClientsHelloIsRead` fails without the fix. Script: `clients/planned_restart_fails_new_client`.

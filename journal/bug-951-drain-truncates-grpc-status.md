@@ -15,4 +15,4 @@ truncated, 19 s before the deadline (N5).
 **Cost.** A stop takes up to 1 s more after a long status that nobody fetches. A caller that is suspended for longer than that still gets the
 truncated status. The node knows the bridge's two prefixes.
 
-**Tests.** `LongStatusTest`. Script: `connectors/grpc_status_lost_at_drain`.
+**Tests.** `LongStatusTest.StopAcceptsAndAwaitsTheFetch` fails without the fix. Script: `connectors/grpc_status_lost_at_drain`.

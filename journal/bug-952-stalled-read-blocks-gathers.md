@@ -15,4 +15,4 @@ gathers of such a host continue.
 **Cost.** The event loop copies flows of up to 1 MiB to the socket, one batch of about 256 KiB for each client in an iteration. The effect on throughput
 was not measured.
 
-**Tests.** `ClientTest.RepliesDoNotWaitForAReadFromAStalledDisk`. Script: `store/stalled_read_blocks_gathers`.
+**Tests.** `ClientTest.RepliesDoNotWaitForAReadFromAStalledDisk` fails without the fix. Script: `store/stalled_read_blocks_gathers`.

@@ -13,4 +13,4 @@ Severity: other
 
 **Cost.** None.
 
-**Tests.** `HostNamesTest.NameMatchesInAnyLetterCase`. Script: `operations/cli_host_names_are_case_sensitive`.
+**Tests.** `HostNamesTest.NameMatchesInAnyLetterCase` fails without the fix. Script: `operations/cli_host_names_are_case_sensitive`.
