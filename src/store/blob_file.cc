@@ -169,7 +169,7 @@ Result<> BlobFile::OpenForWriting() {
           .map_error(ConvertMissingFile);
   has_open_failed_ = !file && file.error().code != ErrorCode::kResourceExhausted;
   COFLOW_STORE_TRY(file);
-  if (!is_truncated_ && (*file)->GetSize() != resume_offset_) {
+  if (!is_truncated_ && (*file)->GetSize() != kept_size_) {
     COFLOW_STORE_TRY((*file)->Truncate(resume_offset_));
   }
   is_truncated_ = true;

@@ -29,6 +29,8 @@ class BlobFile {
 
   // The bytes then stay in the page cache, and Sync only closes the file.
   void DisableSyncs() { needs_syncs_ = false; }
+  // An existing file of `size` bytes is then overwritten without a truncation.
+  void KeepAllocation(uint64_t size) { kept_size_ = size; }
   // Reads the next `size` bytes of the resumed prefix into the checksum.
   Result<> ReadPrefix(uint64_t size);
   // Adds the next bytes to the checksum before they are appended. It may run beside a job, provided
@@ -53,6 +55,7 @@ class BlobFile {
   std::shared_ptr<FileSystem> file_system_;
   std::string name_;
   uint64_t resume_offset_;
+  uint64_t kept_size_ = resume_offset_;
   uint64_t offset_ = 0;
   std::unique_ptr<Hasher> hasher_;
   FileRef file_;

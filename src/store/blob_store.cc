@@ -107,7 +107,10 @@ class BlobStore::Writer final : public BlobWriter {
     if (stream_->file) stream_->file->DisableSyncs();
   }
 
-  void AllowHeadroom() override { stream_->can_use_headroom = true; }
+  void AllowHeadroom() override {
+    stream_->can_use_headroom = true;
+    if (stream_->file) stream_->file->KeepAllocation(stream_->size);
+  }
   void UseSmallWrites() override { stream_->sync_interval_bytes = kSmallWriteBytes; }
 
   void Append(PayloadRef chunk) override {
@@ -362,7 +365,8 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
     stream->state.buffered_bytes -= task.byte_count;
   }
   if (!task.is_prefix && !stream->replacement_checksum) {
-    disk_bytes_ += stream->offset - std::exchange(blob.file_size, stream->offset);
+    if (!stream->can_use_headroom || blob.file_size != stream->size)
+      disk_bytes_ += stream->offset - std::exchange(blob.file_size, stream->offset);
     blob.has_file = true;
   }
   if (task.should_sync) {

@@ -49,7 +49,8 @@ class BlobWriter {
   virtual ~BlobWriter() = default;
   // Call before the first Append. Written bytes then count as durable, but a crash can lose them.
   virtual void DisableSyncs() = 0;
-  // Call before the first Append. The blob then does not wait for Store::GetFlowWriteError to end.
+  // Call before the first Append. The blob then does not wait for Store::GetFlowWriteError to end,
+  // and keeps the space of an existing file of the same size.
   virtual void AllowHeadroom() {}
   // Call before the first Append. No write or sync then takes long, even on a slow disk.
   virtual void UseSmallWrites() {}

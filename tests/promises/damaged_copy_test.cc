@@ -184,5 +184,27 @@ TEST_F(DamagedCopyTest, DamagedBlobIsRepairedWithoutSpaceForASecondFile) {
   EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
 }
 
+TEST_F(DamagedCopyTest, PausedFlowDoesNotTakeTheSpaceOfABlobInRepair) {
+  Start({.host_count = 8});
+  StoreFlows(1, 20 * kBlobBytes);
+  MemoryFileSystem& disk = GetHost(kReceiverHost).GetFileSystem();
+  const std::string name = FindBlobName(kReceiverHost);
+  disk.SetCapacity(disk.GetUsedBytes() + 10 * kBlobBytes);
+  Restart(kReceiverHost);
+  Launch(kLeadHost, {.timeout = 3600s, .flows = {{0, kReceiverHost, 5}}}, 100 * kBlobBytes);
+  cluster->RunFor(5s);
+  ASSERT_TRUE(disk.CorruptByte(name, 0));
+  // The paused flow gets time to fill the buffers that it shares with the repair.
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source != kHolderHost || !HasFrame<DataFrame>(datagram);
+  });
+  ASSERT_TRUE(
+      cluster->RunUntil([&] { return GetHost(kReceiverHost).GetMetrics().unrepaired_flows > 0; }));
+  cluster->RunFor(2s);
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(10s);
+  EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -16,10 +16,10 @@ constexpr Duration kStalledBufferCheckInterval = 500ms;
 
 void SinkPool::Poll() {
   if (blob_sinks_.empty()) {
-    buffered_blob_bytes_ = 0;
+    buffered_blob_bytes_ = buffered_headroom_bytes_ = 0;
   } else if (std::exchange(polled_blob_version_, store_.GetBlobVersion()) !=
              store_.GetBlobVersion()) {
-    buffered_blob_bytes_ = 0;
+    buffered_blob_bytes_ = buffered_headroom_bytes_ = 0;
     for (auto entry = blob_sinks_.begin(); entry != blob_sinks_.end();) {
       const uint64_t number = entry->first;
       entry->second->PollBlob();
@@ -28,10 +28,13 @@ void SinkPool::Poll() {
   }
   buffers_.drain.SetBacklog(services_, store_.GetUnsyncedBytes());
   // Failing writes raise the backlog, but those into the last free space would succeed.
-  buffers_.is_paused =
-      store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes ||
-      (headroom_sink_count_ == 0 && store_.GetFlowWriteError() && !store_.GetWriteError());
-  buffers_.is_streaming_paused = buffered_blob_bytes_ >= kMaxBufferedBlobBytes;
+  const bool is_space_low = store_.GetFlowWriteError() && !store_.GetWriteError();
+  buffers_.takes_only_repairs = is_space_low;
+  buffers_.is_paused = store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes ||
+                       (headroom_sink_count_ == 0 && is_space_low);
+  // The bytes of the other blobs then wait for space.
+  buffers_.is_streaming_paused =
+      (is_space_low ? buffered_headroom_bytes_ : buffered_blob_bytes_) >= kMaxBufferedBlobBytes;
   if (!sinks_.empty() && !services_.memory.HasUnreservedRoom())
     eviction_timer_.SetIfEarlier(services_.now + kStalledBufferCheckInterval);
 }
@@ -73,7 +76,7 @@ void FlowSink::AcceptBytes(uint64_t offset, Bytes bytes) {
         HandleProgress(0);
         OpenBlob(0);
       }
-      pool_.buffered_blob_bytes_ += chunk->GetSize();
+      CountBufferedBytes(chunk->GetSize());
       blob_->Append(std::move(chunk));
     }
     return;
@@ -87,9 +90,14 @@ void FlowSink::AcceptBytes(uint64_t offset, Bytes bytes) {
   HandleVerified(std::move(payload));
 }
 
+void FlowSink::CountBufferedBytes(uint64_t byte_count) {
+  pool_.buffered_blob_bytes_ += byte_count;
+  if (can_use_headroom_) pool_.buffered_headroom_bytes_ += byte_count;
+}
+
 void FlowSink::PollBlob() {
   const BlobState state = blob_->GetState();
-  pool_.buffered_blob_bytes_ += state.buffered_bytes;
+  CountBufferedBytes(state.buffered_bytes);
   if (std::exchange(synced_size_, state.durable_bytes) < state.durable_bytes) HandleBlobSync();
   if (state.is_lost || (state.checksum && *state.checksum != checksum_)) {
     ReceiveAgain(/*is_checksum_failure=*/!state.is_lost);

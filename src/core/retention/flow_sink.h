@@ -39,6 +39,7 @@ class SinkPool {
   uint64_t blob_count_ = 0;
   std::optional<uint64_t> polled_blob_version_;
   uint64_t buffered_blob_bytes_ = 0;
+  uint64_t buffered_headroom_bytes_ = 0;  // Those of the sinks that may use the headroom.
   std::list<FlowSink*> sinks_;
   size_t headroom_sink_count_ = 0;
   Timer eviction_timer_;
@@ -88,6 +89,7 @@ class FlowSink : public InboundTransfer {
 
   void OpenBlob(uint64_t resume_offset);
   void CloseBlob();
+  void CountBufferedBytes(uint64_t byte_count);
   void PollBlob();
   void ReceiveAgain(bool is_checksum_failure);
 

@@ -198,6 +198,7 @@ std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(
     ServiceClass service_class) {
   std::optional<std::pair<int64_t, InboundTransfer*>> next;
   if (buffers_.is_paused || buffers_.drain.IsFull() || IsPaused()) return next;
+  if (buffers_.takes_only_repairs && !GetTerms().has_guaranteed_share) return next;
   if (const TransferQueue& queue = SelectQueue(); !queue.empty()) {
     const auto& [key, transfer] = *queue.begin();
     CongestionControl* congestion = FindCongestionControl(transfer->GetSender());

@@ -20,7 +20,8 @@ struct ReceiveBuffers {
   bool is_paused = false;  // The consumer is behind, so nothing is granted.
   // The same, for the flows above kMaxLoggedFlowBytes only, which leave in several chunks.
   bool is_streaming_paused = false;
-  DrainMeter drain;  // Has no effect unless the owner calls SetBacklog.
+  bool takes_only_repairs = false;  // Groups without a guaranteed share get no grants.
+  DrainMeter drain;                 // Has no effect unless the owner calls SetBacklog.
   // The flows that were started although the budget had no room for them.
   std::vector<const InboundTransfer*> over_quota_transfers;
 };
