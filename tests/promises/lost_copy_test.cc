@@ -117,5 +117,17 @@ TEST_F(LostCopyTest, RemovalOfADeadReceiverEndsTheReturnOfItsFlow) {
   ExpectFlowsAfterDiskLoss(kReceiverHost);
 }
 
+TEST_F(LostCopyTest, OnlyHostCountsNoCopyForARemovedReceiverAsUnrepaired) {
+  Start({.host_count = 2});
+  ExpectOnTime(
+      Launch(kHolderHost, {.timeout = 3s, .flows = {{0, kReceiverHost, kHolderHost}}}, 1000));
+  LoseDisk(kReceiverHost);
+  cluster->RunFor(20s);
+  EXPECT_EQ(CountUnrepairedFlows(kHolderHost), 1);
+  cluster->SetMembers({kReceiverHost}, false);
+  cluster->RunFor(20s);
+  EXPECT_EQ(CountUnrepairedFlows(kHolderHost), 0);
+}
+
 }  // namespace
 }  // namespace coflow

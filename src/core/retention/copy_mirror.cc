@@ -85,6 +85,8 @@ size_t CopyMirror::CountUnmirroredCopies() const {
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
     if (!monitor_.IsOverdue(receiver) && peers_.IsConfirmed(receiver) && !NeedsMirror(receiver))
       continue;
+    if (services_.options.membership->IsRemoved(receiver) && witnesses_.IsOnlyStoringHost())
+      continue;
     const auto lost = lost_receivers_.find(receiver);
     if (lost == lost_receivers_.end() || !IsMirrored(lost->second)) total_count += copy_count;
   }
