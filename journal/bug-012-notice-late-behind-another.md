@@ -15,5 +15,9 @@ a data race in those programs. One that precedes every callback that might be sl
 watch, because the library cannot predict a callback's time or a preemption. A job that can tolerate the overlap calls
 `AllowConcurrentNotices`, as the Python package and the gRPC bridge do.
 
+Three other designs were considered, and none was built. A notice from a signal handler on the callback's thread interrupts that callback, and so is
+the same race. Delaying a callback until no watch awaits a notice starves it, and deadlocks a job whose callback sends the flows. A guard that
+learns the callbacks' times misses the first slow one, and the lateness of the I/O thread's timers already widens it for later ones.
+
 **Tests**: `tests/reproductions/clients/notice_waits_for_callback.py`, expected to fail. Its control allows concurrent
 notices.

@@ -12,7 +12,7 @@ gathers of such a host continue.
 
 **Fix.** That thread only encodes the frames, and the event loop writes them.
 
-**Cost.** The event loop copies flows of up to 1 MiB to the socket, one batch of about 256 KiB for each client in an iteration. The effect on throughput
-was not measured.
+**Cost.** The event loop copies flows of up to 1 MiB to the socket, one batch of about 256 KiB for each client in an iteration. On a busy machine, the median
+`Read` of 2,000 flows of 100 KB took 131 and 133 ms in two runs, against 110 and 120 ms.
 
 **Tests.** `ClientTest.RepliesDoNotWaitForAReadFromAStalledDisk` fails without the fix. Script: `store/stalled_read_blocks_gathers`.

@@ -4,6 +4,8 @@
 namespace coflow {
 namespace {
 
+using namespace std::chrono_literals;
+
 class LongStatusTest : public testing::Test {
  protected:
   void SetUp() override {
