@@ -16,5 +16,6 @@ WitnessNotice. Those commits wait only for the witnesses, for whom they are made
 
 **Cost.** A trailing field in WitnessNotice. The drain still waits for a coflow whose outcome this host had yet to commit as its lead; such
 a host must be stopped and declared.
+So must one of the last two hosts, if a removed host has left facts with them.
 
 **Tests.** `QuorumTest.HostWithAFailedDiskDrains` fails without the fix. Script: `store/failed_disk_never_drains`.

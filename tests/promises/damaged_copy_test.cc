@@ -200,7 +200,9 @@ TEST_F(DamagedCopyTest, PausedFlowDoesNotTakeTheSpaceOfABlobInRepair) {
   });
   ASSERT_TRUE(
       cluster->RunUntil([&] { return GetHost(kReceiverHost).GetMetrics().unrepaired_flows > 0; }));
+  const uint64_t received_bytes = GetHost(kReceiverHost).GetMetrics().payload_bytes_received;
   cluster->RunFor(2s);
+  EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().payload_bytes_received, received_bytes);
   cluster->GetFabric().SetFilter(nullptr);
   cluster->RunFor(10s);
   EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);

@@ -11,11 +11,13 @@ import time
 from support import Cluster, require_condition, run_scenario
 
 
-def check_new_host(cluster: Cluster, options: argparse.Namespace) -> str | None:
-    cluster.start_hosts(range(7))
+def check_new_host(
+    cluster: Cluster, options: argparse.Namespace, host_count: int = 7
+) -> str | None:
+    cluster.start_hosts(range(host_count))
     time.sleep(7)
     require_condition(cluster.wait_for_repair(), "the gauges are not 0 after the start")
-    for host in range(1 if options.control else 4):
+    for host in range(1 if options.control else min(4, host_count - 1)):
         cluster.drain_and_remove_host(host)
     hosts = [0, *cluster.processes]
     for host in cluster.processes:
@@ -24,7 +26,8 @@ def check_new_host(cluster: Cluster, options: argparse.Namespace) -> str | None:
     cluster.start_host(0)
     if not cluster.wait_for_repair(30):
         return f"30 s after the start of host 0, the gauges are {cluster.get_nonzero_gauges()}"
-    return cluster.check_flow(0, *cluster.store_coflow(1, 0, 6, 0))
+    return cluster.check_flow(0, *cluster.store_coflow(1, 0, host_count - 1, 0))
 
 
-run_scenario(check_new_host, __doc__)
+if __name__ == "__main__":
+    run_scenario(check_new_host, __doc__)
