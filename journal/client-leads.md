@@ -8,6 +8,7 @@ The independent, model-run tests of release 0.5.0 left these leads. The others o
 | A spec with a modified `rank` hangs requests | A job has to change the field itself, because `DecodeSpec` verifies a checksum. The result names another coflow, so only requests with that spec wait, and the lead refuses a `rank` that its timeout does not allow | Read, not run |
 | Dask: MultiIndex columns raise `KeyError` | Dask's own projection after the shuffle asks for the column `("_partitions", "")`, which it fails to recognize as its helper column. P2P refuses such columns with `TypeError`, and `"tasks"` returns that column in the result. No rows are returned | Run with all three methods |
 | Across graceful restarts of both replicas' gRPC servers, a shard fails with `CANCELLED` | The first server dropped the open call, the second stopped before it had answered, and the first host repeated its retained error. `docs/grpc.md` says that only queued calls can return to a host. The bridge cannot decline the call, because a handler that has run and calls `context.cancel()` gives the same code, message and metadata, and must not run again on that host | 1 of 36,000 shards with both servers restarted during each gather, and none with one |
+| Dask: `head` has other rows than with P2P | `head` reads one partition unless Dask's optimizer widens it. After a merge the result equals that of the unoptimized graph, where P2P returns more; after a sort and a filter it can have more rows than P2P's | Of 250 random queries, 163 ran with P2P. Eleven differed, each in a `head` |
 | Dask: empty outputs take an arbitrary input's dtypes | They take those of the first input with rows | `test_empty_output_has_the_dtypes_of_an_input_with_rows` |
 
 ## Changes of the manual since 0.5.0
