@@ -11,12 +11,14 @@ from before that. The owners report that another daemon has run, and lose their 
 **Cause.** Every history that 0.5.0 starts has the id 0 and counts its epochs from the beginning, and the upgrade keeps it. The watermarks
 of the earlier history then covered the facts of the later one.
 
-**Fix.** With K903, an upgraded owner's epoch is above those of the earlier history. That leaves the facts that 0.5.0 wrote, if the owner
-itself gets the old directory. In history 0, an owner therefore ignores its own watermark for the facts of a replica whose watermark is from
-a later election than its disk's.
+**Fix.** With K903, an upgraded owner's epoch is above those of the earlier history. Its first catch-up with such an epoch, and without a
+full disk, commits every older fact again under it.
 
-**Cost.** None. An owner that still runs 0.5.0 is not protected.
+The first fix made a restored owner ignore its own watermark instead. The independent, model-run test of that fix showed that a deputy, or a
+restart before the merge, still erased the facts of 0.5.0.
 
-**Tests.** `operations/upgrade_with_reused_id_trusts_old_backup`, `operations/upgrade_of_host_that_missed_rollback_erases_flows` and
-`operations/upgrade_after_rollback_trusts_earlier_directory`. The last also stores flows under 0.5.0, and failed with K903's fix alone. The
-simulator cannot start history 0.
+**Cost.** The catch-up after the upgrade writes all facts once. An owner that still runs 0.5.0 is not protected.
+
+**Tests.** In `operations`: `upgrade_with_reused_id_trusts_old_backup`, `upgrade_of_host_that_missed_rollback_erases_flows`,
+`upgrade_after_rollback_trusts_earlier_directory`, `upgrade_deputy_trusts_directory_before_rollback` and
+`upgrade_restart_trusts_earlier_directory`. The simulator cannot start history 0.

@@ -30,22 +30,52 @@ TEST_F(DuplicateDaemonTest, ReportOfADaemonDoesNotCountAfterAnotherHasHadTheList
   StoreCoflow();
   Coflow coflow = Create(4, {.timeout = 60s, .flows = {{0, 0, sender}}});
   Open(coflow);
+  DropFrames<ReportFrame>(INT_MAX,
+                          [](const auto& frame) { return frame.state.synced_flow_count > 0; });
+  const Log send = Send(coflow, coflow.flows[0], kFlowBytes);
   cluster->RunFor(10s);
-  DropFrames<WitnessOpenFrame>(INT_MAX, [](const auto& frame) { return frame.owner == 0; });
+  // The second daemon removes the absent flow from its manifest.
+  DropFrames<DataFrame>(INT_MAX);
   GetHost(0).SwapMachine();
   StartHosts({0});
   cluster->RunFor(1s);
-  ASSERT_EQ(GetHost(0).GetMetrics().inbound_coflows, 1U);
+  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {1, 2, 3});
   GetHost(0).SwapMachine();
-  cluster->GetFabric().SetFilter(nullptr);
-  const Log send = Send(coflow, coflow.flows[0], kFlowBytes);
-  cluster->RunFor(5s);
+  cluster->RunFor(3s);
   GetHost(0).Kill();
+  cluster->GetFabric().HealPartitions();
   GetHost(0).SwapMachine();
-  cluster->RunFor(10s);
+  cluster->RunFor(5s);
+  cluster->GetFabric().SetFilter(nullptr);
   Restart(0);
   ASSERT_EQ(GetError(send), std::nullopt);
   EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(DuplicateDaemonTest, DaemonThatWasPausedInItsCatchUpErasesNoManifest) {
+  for (const bool is_elected : {false, true}) {
+    SCOPED_TRACE(is_elected);
+    StartCluster(6);
+    StoreCoflow();
+    Coflow coflow = Create(4, {.timeout = 60s, .flows = {{0, 0, sender}}});
+    Open(coflow);
+    cluster->RunFor(10s);
+    const auto is_for_owner = [](const auto& frame) { return frame.owner == 0; };
+    is_elected ? DropFrames<WitnessPageFrame>(INT_MAX, is_for_owner)
+               : DropFrames<WitnessOpenFrame>(INT_MAX, is_for_owner);
+    Restart(0);
+    cluster->RunFor(1s);
+    GetHost(0).SwapMachine();
+    cluster->GetFabric().SetFilter(nullptr);
+    StartHosts({0});
+    ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
+    cluster->RunFor(5s);
+    GetHost(0).Kill();
+    GetHost(0).SwapMachine();
+    cluster->RunFor(20s);
+    Restart(0);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
 }
 
 }  // namespace

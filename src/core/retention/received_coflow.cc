@@ -90,6 +90,7 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
   Inventory& inventory = layers_.inventory;
   if (frame.incarnation != static_cast<uint32_t>(services_.options.boot_id) ||
       frame.first_index > flows_.size() ||
+      (!holding_ && !frame.spec.recomputable && !layers_.facts.CanDetectReplacement()) ||
       ((frame.outcome.HasEnded() || frame.time_left <= 0s) && !inventory.IsKnown(GetKey()))) {
     return RequestList(frame.spec);
   }

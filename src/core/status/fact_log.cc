@@ -29,7 +29,6 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
       hedge_timer_(services.timers, [this] { HedgeCommit(); }) {}
 
 void FactLog::Start() {
-  restored_epoch_ = table_.GetBallot().epoch;
   group_.Start();
   if (group_.GetWitnessSet().version != FactVersion{}) ClaimForeignFacts();
 }
@@ -59,7 +58,9 @@ void FactLog::ClaimForeignFacts() {
 }
 
 void FactLog::ClaimFacts(CoflowKey key, FactKind kind) {
-  if (state_ == CatchUpState::kMerging) claims_.emplace(key, kind);
+  if (state_ != CatchUpState::kMerging) return;
+  claims_.emplace(key, kind);
+  if (group_.GetEpoch() != 0) group_.StartFencing();
 }
 
 FactVersion FactLog::GetCompleteVersion() const {
@@ -265,11 +266,7 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
 }
 
 FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& source) const {
-  // Every history that release 0.5.0 starts has the id 0, so an outdated disk's watermark can be of
-  // another one. A replica of a later incarnation has all the erasures that count.
-  const uint64_t source_epoch = source.response.watermark.epoch;
-  const bool is_outdated = GetHistoryId(source_epoch) == 0 && source_epoch > restored_epoch_;
-  FactVersion version = is_outdated ? FactVersion{} : table_.GetWatermark();
+  FactVersion version = table_.GetWatermark();
   for (const WitnessLink& link : group_.GetLinks()) {
     const auto unmerged = link.differences.find(id);
     const bool has_fact = unmerged != link.differences.end() && unmerged->second.value;
@@ -292,6 +289,18 @@ void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
   differing_ids_.insert(ids.begin(), ids.end());
 }
 
+// Every history that release 0.5.0 starts has the id 0 and counts its epochs from 1, so the
+// watermark of an earlier one can cover these facts.
+void FactLog::MarkLegacyFactsForRewrite() {
+  constexpr uint64_t kMinClockEpoch = 1 << 30;
+  if (GetHistoryId(group_.GetEpoch()) != 0 || group_.GetEpoch() < kMinClockEpoch ||
+      log_.GetStore().GetWriteError())
+    return;
+  for (const auto& [id, entry] : table_.GetFacts()) {
+    if (entry.version.epoch < kMinClockEpoch) differing_ids_.insert(id);
+  }
+}
+
 void FactLog::AdvanceCatchUp() {
   if (group_.GetEpoch() == 0) return;
   if (state_ == CatchUpState::kMerging) {
@@ -302,11 +311,12 @@ void FactLog::AdvanceCatchUp() {
   if (IsCaughtUp()) return;
   if (state_ == CatchUpState::kMerging) {
     SetState(state_, CatchUpState::kRewriting);
-    group_.StartFencing();
+    group_.FinishMerge();
     empty_witnesses_ = group_.ListEmptyWitnesses();
     claims_.clear();
     has_merged_ = true;
     merged_sequence_ = last_sequence_;
+    MarkLegacyFactsForRewrite();
     for (const FactId& id : std::exchange(differing_ids_, {}))
       rewrites_.push_back(table_.GetCurrentValue(id));
     SortChanges(rewrites_);

@@ -62,6 +62,11 @@ class FactLog final : private WitnessGroup::Delegate {
   // The caller knows that nothing depends on what earlier incarnations wrote under this key and
   // kind. Catching up then ignores their facts, so that the caller may write before it has ended.
   void ClaimFacts(CoflowKey key, FactKind kind);
+  // Without an epoch, this daemon cannot tell an earlier incarnation's facts from those of one that
+  // replaces it during a pause. A simulated cluster starts without earlier incarnations.
+  [[nodiscard]] bool CanDetectReplacement() const {
+    return group_.GetEpoch() != 0 || services_.options.get_verified_boot_id;
+  }
 
   template <typename Value>
   void WriteFact(const FactId& id, const Value& value) {
@@ -141,6 +146,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void AdvanceCommit();
   void RunWaiters(std::deque<Waiter>& waiters);
   void EraseObsoleteFacts(FactVersion erased_version);
+  void MarkLegacyFactsForRewrite();
   void AdvanceCatchUp();
   void CheckClocks();
 
@@ -161,7 +167,6 @@ class FactLog final : private WitnessGroup::Delegate {
   std::vector<HostId> empty_witnesses_;     // At the end of the merge.
   std::vector<HostId> unfilled_witnesses_;  // At the last CheckClocks.
   bool is_draining_ = false;
-  uint64_t restored_epoch_ = 0;  // Of the ballot on the disk at the start.
   uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;
   LogSequence rewritten_log_sequence_ = 0;

@@ -492,7 +492,7 @@ bool WitnessGroup::ResignIfSuperseded(FactVersion version) {
 
 // The cluster file and the disk are both from the time when the cluster had one host.
 bool WitnessGroup::ResignIfNotNew(const WitnessSet& other) {
-  if (own_epochs_.empty() || !GetWitnesses().empty() || NeedsHeartbeats(table_, GetWitnessSet()) ||
+  if (!has_merged_ || !GetWitnesses().empty() || NeedsHeartbeats(table_, GetWitnessSet()) ||
       other.erased_version == FactVersion{} || other.version <= GetWitnessSet().version) {
     return false;
   }

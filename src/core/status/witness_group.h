@@ -76,9 +76,14 @@ class WitnessGroup {
   // those that this host's disk named, for host_loss_timeout. Returns true once they and the
   // witnesses, or after an empty disk all voters, have sent a reading of their clocks.
   bool RequestClocks();
-  // The owner calls this when it stops merging. From then on it overwrites the replicas, so it
+  // The owner calls this when it claims facts. From then on it overwrites the replicas, so it
   // resigns if one has a later version that it has not written itself.
   void StartFencing() { own_epochs_.insert(epoch_); }
+  // Also starts the fencing.
+  void FinishMerge() {
+    StartFencing();
+    has_merged_ = true;
+  }
   // Call when the delegate has caught up.
   void ScheduleUpdate() { update_timer_.SetIfEarlier(services_.now); }
   void HandleFrame(HostId peer, const WitnessStateFrame& frame);
@@ -204,6 +209,7 @@ class WitnessGroup {
   // That had drained when they left the cluster file, since the last election.
   absl::btree_set<HostId> drained_hosts_;
   absl::btree_set<uint64_t> own_epochs_;  // Since StartFencing.
+  bool has_merged_ = false;               // In this history.
   std::map<HistoryId, uint64_t>
       foreign_epochs_;  // The highest in a response of each other history.
   std::list<WitnessLink> links_;

@@ -47,7 +47,7 @@ bool WitnessGroup::HandleOtherHistory(HostId peer, const WitnessStateFrame& fram
   // A host gives up a history without facts when it is asked to vote.
   const bool has_facts = !is_search || frame.has_had_facts || other.erased_version != FactVersion{};
   if (HasMerged(other, set.GetHistory())) {
-    if (!own_epochs_.empty()) {
+    if (has_merged_) {
       Resign();
       return true;
     }
@@ -89,6 +89,7 @@ void WitnessGroup::SwitchHistory(const WitnessSet& witnesses) {
   foreign_hosts_.clear();
   informed_hosts_.clear();
   own_epochs_.clear();
+  has_merged_ = false;
   epoch_ = 0;
   StartSearch();
   delegate_.HandleHistoryChange();
