@@ -8,11 +8,12 @@ Severity: other
 **Symptom.** G5, R5: a lead crashed during a gather of 26 replies of 8 MiB with a timeout of 60 s. The idle shard then refused that user's calls from every lead.
 After the fix of K885 it still refused large replies.
 
-**Cause.** Only sent replies could be evicted. A lost cancellation or a paused caller pinned replies in the same way.
+**Cause.** Only sent replies could be evicted. A lost cancellation or a one-way partition pinned replies in the same way.
 
-**Fix.** Before it refuses a call or a reply, a shard evicts the unsent replies of gathers that have granted it nothing for 1 s. A lead that still needs one repeats its request.
+**Fix.** While a reply with over 1 s left stays unsent, the shard pings its lead every 250 ms, and reports the reply at intervals that double. A lead cancels a reply that
+it does not need, also one of an earlier incarnation. Before it refuses a call or a reply, a shard evicts the replies for leads that have ignored four Pings. See also K967.
 
-**Cost.** The handler of such a call runs again, as after any eviction.
+**Cost.** Those datagrams. If a silent lead returns, the handlers of its evicted calls run again. A lead of 0.5.0 does not repeat a cancellation.
 
 **Tests.** `GatherIsolationTest.RepliesForADeadLeadMakeRoomForTheSameUser` fails without the fix. Scripts: `gather/crashed_lead_fills_shard_quota`, which now asks for large replies,
 and `gather/lost_cancellations_fill_shard_quota`.

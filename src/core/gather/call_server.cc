@@ -1,5 +1,7 @@
 #include "core/gather/call_server.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "base/error.h"
 #include "base/long_status.h"
@@ -21,8 +23,11 @@ constexpr double kMinRetainedQuotaShare = 0.125;
 // for more bytes, so that it has seen every call before the rest of the quota is used up.
 constexpr uint64_t kMinSkippedCallCount = 64;
 constexpr uint64_t kBytesPerSkippedCall = kCallOverheadBytes / 4;
-// Nothing reliably tells a sender that its lead has died, or has ended the gather.
-constexpr Duration kIdleReplyTimeout = 1s;
+// With less time left, an unsent reply expires before a check could free it.
+constexpr Duration kMinCheckedTimeLeft = 1s;
+constexpr uint32_t kChecksBeforeReport = 4;
+constexpr size_t kMaxChecksPerTimeout = 1024;
+constexpr Duration kMinCheckInterval = 10ms;
 
 uint64_t EstimateMemoryBytes(const PayloadRef& payload) {
   return payload ? static_cast<uint64_t>(kPayloadMemoryFactor * payload->GetSize()) : 0;
@@ -187,9 +192,7 @@ void CallServer::RespondToRetry(Call& call) {
   const auto* message = sender_.Find(key, lead, shard_index);
   if (message != nullptr &&
       (call.grant.size == 0 || message->GetState() == OutboundTransferState::kQueued)) {
-    CallProgressFrame frame{key, shard_index, CallProgress::kQueued};
-    frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
-    transmitter_.Post(lead, frame);
+    ReportQueuedReply(call);
     if (call.grant.size == 0) return;
   } else if (call.state == CallState::kAnnounced && ++call.retry_count >= 2) {
     ports_.GetPeers().CheckPathMtu(lead);
@@ -306,11 +309,36 @@ bool CallServer::IsUnfinished(const Call& call) {
   return call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished());
 }
 
-bool CallServer::IsIdle(const Call& call) const {
-  const Time answer_time =
-      call.arrival_time + call.queue_time_us * 1us + call.handler_time_us * 1us;
-  return services_.now >
-         std::max(answer_time, sender_.GetTurnTime(call.key.first)) + kIdleReplyTimeout;
+void CallServer::ScheduleReplyCheck(const Call& call, uint32_t count) {
+  if (call.deadline < services_.now + kMinCheckedTimeLeft || !IsUnfinished(call)) return;
+  reply_checks_.push_back(
+      {services_.now + LeadProber::kProbeInterval, call.key, call.call_id, count});
+  reply_check_timer_.SetIfEarlier(reply_checks_.front().time);
+}
+
+void CallServer::CheckUnsentReplies() {
+  for (size_t count = 0; !reply_checks_.empty(); ++count) {
+    const ReplyCheck check = reply_checks_.front();
+    if (check.time > services_.now || count == kMaxChecksPerTimeout)
+      return reply_check_timer_.Set(std::max(check.time, services_.now + kMinCheckInterval));
+    reply_checks_.pop_front();
+    const auto found = calls_.find(check.key);
+    if (found == calls_.end()) continue;
+    const Call& call = found->second;
+    if (call.call_id != check.call_id || !IsUnfinished(call)) continue;
+    lead_prober_.ProbeLead(call.spec.lead);
+    // A lead that does not need the reply responds with a cancellation.
+    if (check.count >= kChecksBeforeReport && std::has_single_bit(check.count))
+      ReportQueuedReply(call);
+    ScheduleReplyCheck(call, check.count + 1);
+  }
+}
+
+void CallServer::ReportQueuedReply(const Call& call) {
+  const auto [key, shard_index] = call.key;
+  CallProgressFrame frame{key, shard_index, CallProgress::kQueued};
+  frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
+  transmitter_.Post(call.spec.lead, frame);
 }
 
 bool CallServer::HasUnfinishedCalls() {
@@ -344,9 +372,10 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
   };
   // An evicted call may have to run again, so an unsent reply only makes room for a refused one.
   const auto can_evict = [&](const Call& call) {
-    return !IsUnfinished(call) ||
-           (new_bytes > 0 && (exceeds_user_limit() ? call.spec.owner_uid == uid : !fits()) &&
-            IsIdle(call));
+    if (!IsUnfinished(call)) return true;
+    return new_bytes > 0 && (!fits() || exceeds_user_limit()) &&
+           (call.spec.owner_uid == uid || GetUserBytes(uid) < share_bytes) &&
+           lead_prober_.IsSilent(call.spec.lead);
   };
   for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count)) {
@@ -446,6 +475,7 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   SetPayload(call, std::move(*reply));
   call.checksum = answer.checksum;
   Respond(call);
+  ScheduleReplyCheck(call, 1);
 }
 
 void CallServer::SetPayload(Call& call, PayloadRef payload) {

@@ -8,8 +8,11 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
+
 #include "core/gather/call.h"
 #include "core/gather/expired_calls.h"
+#include "core/gather/lead_prober.h"
 #include "core/gather/request_router.h"
 #include "core/gather/service_table.h"
 #include "core/user_counts.h"
@@ -53,10 +56,19 @@ class CallServer {
   }
 
  private:
+  struct ReplyCheck {
+    Time time;
+    CallKey key;
+    uint64_t call_id;
+    uint32_t count;  // Of the checks of this reply, including this one.
+  };
+
   // True until the call's reply or error has been sent once, or the call is cancelled.
   bool IsUnfinished(const Call& call);
-  // For an answered call: its gather has had no grant for a while.
-  [[nodiscard]] bool IsIdle(const Call& call) const;
+  // Nothing reliably tells a sender that its lead has died or has ended the gather, so it asks.
+  void CheckUnsentReplies();
+  void ScheduleReplyCheck(const Call& call, uint32_t count);
+  void ReportQueuedReply(const Call& call);
   // A local time by which the frame had certainly been issued.
   Time BoundIssueTime(HostId peer, const RequestFrame& frame);
   void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
@@ -110,6 +122,9 @@ class CallServer {
   UserCounts unanswered_bytes_{"bytes of unanswered calls"};  // A part of `memory_bytes_`.
   bool is_draining_ = false;
   Timer expiry_timer_;
+  LeadProber lead_prober_{ports_};
+  std::deque<ReplyCheck> reply_checks_;  // By time.
+  Timer reply_check_timer_{services_.timers, [this] { CheckUnsentReplies(); }};
   size_t expected_fetch_count_ = 0;  // See IsTruncatedStatus.
   Timer fetch_timer_{services_.timers, [this] { expected_fetch_count_ = 0; }};
 };

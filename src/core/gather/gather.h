@@ -43,6 +43,9 @@ class Gather final : private InboundGroup {
   void HandleReply(HostId peer, const ReplyFrame& frame);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleProgress(HostId peer, const CallProgressFrame& frame);
+  bool NeedsReply(HostId peer, uint64_t shard_index) {
+    return FindUnfinishedShard(shard_index, peer) != nullptr;
+  }
   void HandleOverrun(HostId peer, const HandlerOverrunFrame& frame);
   // Sends the requests that `peer` had not answered or relayed to other hosts.
   void HandleShutdown(HostId peer);

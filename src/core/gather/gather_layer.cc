@@ -53,7 +53,7 @@ void GatherLayer::HandleFrame(HostId peer, const ReplyFrame& frame) {
 }
 
 void GatherLayer::HandleFrame(HostId peer, const CallProgressFrame& frame) {
-  if (Gather* gather = lead_.Find(frame.key)) gather->HandleProgress(peer, frame);
+  lead_.HandleProgress(peer, frame);
 }
 
 void GatherLayer::HandleFrame(HostId peer, const GatherProposalFrame& frame) {

@@ -183,6 +183,20 @@ void GatherLead::HandleShutdown(HostId peer) {
   for (const auto& [handle, gather] : gathers_by_handle_) gather->HandleShutdown(peer);
 }
 
+void GatherLead::HandleProgress(HostId peer, const CallProgressFrame& frame) {
+  Gather* gather = Find(frame.key);
+  if (gather != nullptr && gather->NeedsReply(peer, frame.shard_index))
+    return gather->HandleProgress(peer, frame);
+  if (frame.progress != CallProgress::kQueued) return;
+  // A cancellation needs only the key, so this also names a gather of an earlier incarnation.
+  const BootId boot_id = services_.options.boot_id;
+  resources_.ports.GetTransmitter().Post(
+      peer, GatherStatusFrame{.gather = {services_.options.host, boot_id, frame.key - boot_id},
+                              .status = Status::kMissed,
+                              .targets = {{peer, frame.shard_index}},
+                              .issue_time = services_.now});
+}
+
 std::optional<Time> GatherLead::GetLatestDeadline() const {
   std::optional<Time> latest;
   for (const auto& [key, gather] : gathers_) {

@@ -25,6 +25,8 @@ class GatherLead {
   void Cancel(ClientId client, std::optional<uint64_t> request_id);
   void SetClientSlow(ClientId client, bool is_slow);
   void HandleShutdown(HostId peer);
+  // Cancels the call if its reply is queued, and no gather needs that.
+  void HandleProgress(HostId peer, const CallProgressFrame& frame);
   Gather* Find(CoflowKey key) {
     const auto found = gathers_.find(key);
     return found == gathers_.end() ? nullptr : found->second.get();

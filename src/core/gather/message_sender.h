@@ -48,11 +48,6 @@ class MessageSender {
   void SendProposals();
 
   [[nodiscard]] bool HasGather(CoflowKey key) const { return groups_.contains(key); }
-  // When a message of the gather was last granted or announced; Time::min() if it has none.
-  [[nodiscard]] Time GetTurnTime(CoflowKey key) const {
-    const auto found = groups_.find(key);
-    return found == groups_.end() ? Time::min() : found->second->GetTurnTime();
-  }
 
  private:
   struct Group final : OutboundGroup {

@@ -31,7 +31,6 @@ class OutboundGroup : public EgressDemand {
   OutboundGroup(Ports& ports, CoflowKey key, OutboundEvents& events);
 
   // The transfers that have not yet sent every byte, and are not stopped.
-  [[nodiscard]] Time GetTurnTime() const { return turn_time_; }
   [[nodiscard]] uint32_t GetUnfinishedCount() const { return unfinished_count_; }
   [[nodiscard]] DemandSize MeasureSize() const final;
 
