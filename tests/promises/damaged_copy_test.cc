@@ -208,5 +208,29 @@ TEST_F(DamagedCopyTest, PausedFlowDoesNotTakeTheSpaceOfABlobInRepair) {
   EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
 }
 
+TEST_F(DamagedCopyTest, RepairOfDetectedDamageResumesAfterRestarts) {
+  for (const uint64_t size : {kBlobBytes, kBlobBytes / 10}) {
+    for (const auto& [host, other_host] :
+         {std::pair(kReceiverHost, kHolderHost), std::pair(kHolderHost, kReceiverHost)}) {
+      SCOPED_TRACE(host);
+      Start({.host_count = 8});
+      StoreFlows(1, size);
+      InvertFlowByte(host, 0);
+      DropFrames<DataFrame>(INT_MAX,
+                            [size](const DataFrame& frame) { return frame.offset > size * 3 / 4; });
+      ASSERT_TRUE(cluster->RunUntil(
+          [&] { return GetHost(kReceiverHost).GetMetrics().unrepaired_flows > 0; }));
+      for (int count = 0; count < 2; ++count) {
+        cluster->RunFor(300ms);
+        Restart(host);
+      }
+      cluster->GetFabric().SetFilter(nullptr);
+      cluster->RunFor(5s);
+      WaitForRepair(kReceiverHost, 10s);
+      ExpectFlowsAfterDiskLoss(other_host);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace coflow

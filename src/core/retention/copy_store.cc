@@ -2,6 +2,7 @@
 
 #include "core/retention/payload_verifier.h"
 #include "core/status/timing.h"
+#include "core/transfer/reassembly.h"
 
 namespace coflow {
 namespace {
@@ -78,6 +79,27 @@ void CopyStore::RestoreCopy(const CopyRecord& record, Group group, PayloadRef pa
   }
 }
 
+bool CopyStore::RestoreSuspect(const CopyRecord& record, Group group) {
+  const CopyId id = MakeCopyId(ComputeKey(record.spec), record.receiver, record.attempt);
+  Copy* copy = FindCopy(id);
+  if (record.attempt.size == 0) return false;
+  // A small copy is never a blob, so its replacement was restored instead.
+  if (copy == nullptr || copy->group_key != group.key)
+    return record.attempt.size <= kMaxLoggedFlowBytes;
+  if (!std::exchange(copy->is_logged_as_suspect, true)) restored_suspects_.push_back(id);
+  return true;
+}
+
+void CopyStore::LogSuspect(const CopyId& id) {
+  Copy& copy = *FindCopy(id);
+  if (copy.size == 0 || std::exchange(copy.is_logged_as_suspect, true)) return;
+  log_.AppendRecord(
+      MakeGroup(copy.group_key, GroupKind::kCopy),
+      CopyRecord{
+          FindSet(id.key, id.receiver)->spec, id.receiver, {id.flow_id, copy.size, id.checksum}});
+  log_.GetStore().RequestSync();
+}
+
 bool CopyStore::InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group group,
                             const PayloadRef& payload, LogSequence sequence) {
   PayloadSlicer slicer(record.attempts.size());
@@ -114,11 +136,13 @@ void CopyStore::FinishReplay() {
 }
 
 std::vector<CopyId> CopyStore::ListMissingBlobs() {
-  std::vector<CopyId> ids;
+  std::vector<CopyId> ids = std::exchange(restored_suspects_, {});
+  std::erase_if(ids, [&](const CopyId& id) { return !FindCopy(id)->is_logged_as_suspect; });
   for (const CopyId& id : blobs_) {
     const Copy& copy = *FindCopy(id);
     const Group group = MakeGroup(copy.group_key, GroupKind::kCopy);
-    if (log_.GetStore().IsBlobMissing(group, id.flow_id, copy.size)) ids.push_back(id);
+    if (!copy.is_logged_as_suspect && log_.GetStore().IsBlobMissing(group, id.flow_id, copy.size))
+      ids.push_back(id);
   }
   return ids;
 }

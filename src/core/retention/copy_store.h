@@ -63,9 +63,11 @@ class CopyStore {
 
   // For the replay of the log. A null `payload` is the blob of `group`.
   void RestoreCopy(const CopyRecord& record, Group group, PayloadRef payload);
+  // For a record without a payload. Returns false unless it is one of LogSuspect.
+  bool RestoreSuspect(const CopyRecord& record, Group group);
   void RestoreBatch(const CopyBatchRecord& record, Group group, const PayloadRef& payload);
   void FinishReplay();
-  // The restored copies for which Store::IsBlobMissing.
+  // The restored copies for which Store::IsBlobMissing, and those of LogSuspect.
   [[nodiscard]] std::vector<CopyId> ListMissingBlobs();
 
   // CheckRoom then counts the copy, until it is added or the reservation is cancelled.
@@ -93,6 +95,9 @@ class CopyStore {
   void HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame);
   // The copy must exist.
   void SetIntegrity(const CopyId& id, Integrity integrity);
+  // Repeats the record without a payload, so that the next start checks it unless it is replaced
+  // before.
+  void LogSuspect(const CopyId& id);
   void SetPartners(const CopyId& id, const CopyPartners& partners);
   // `source` has offered the copy. Unless it is the receiver, it becomes the copy's first partner.
   void NoteSource(const CopyId& id, HostId source);
@@ -135,6 +140,7 @@ class CopyStore {
     uint64_t group_key = 0;
     LogSequence sequence = 0;  // Of the record; 0 if it was replayed.
     Integrity integrity = Integrity::kIntact;
+    bool is_logged_as_suspect = false;
     std::array<HostId, 2> partners{kUnknownHost, kUnknownHost};
   };
   // The copies of one coflow for one receiver.
@@ -194,6 +200,7 @@ class CopyStore {
   absl::flat_hash_map<uint64_t, uint32_t> batch_copy_counts_;  // By the key of the group.
   uint64_t group_count_ = 0;
   std::vector<Group> duplicate_groups_;  // Found by the replay.
+  std::vector<CopyId> restored_suspects_;
   std::map<HostId, IdleSets> idle_sets_;
   HostId next_receiver_ = 0;
   Timer heartbeat_timer_;

@@ -98,6 +98,11 @@ void FlowStorage::LogProgress(const Attempt& attempt, HostId sender, uint64_t du
   if (durable_size > 0) log_.GetStore().RequestSync();
 }
 
+void FlowStorage::LogSuspect(const Attempt& attempt) {
+  AppendRecord(FlowRecord{attempt, services_.options.host, 0}, nullptr);
+  log_.GetStore().RequestSync();
+}
+
 uint64_t FlowStorage::TakeProgress(const Attempt& attempt) {
   const auto entry = restored_progress_.extract(attempt.flow_id);
   return entry && entry.mapped().attempt == attempt ? entry.mapped().durable_size : 0;

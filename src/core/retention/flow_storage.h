@@ -31,6 +31,8 @@ class FlowStorage {
 
   // Records the durable prefix of a blob, so that a restart does not lose it.
   void LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size);
+  // The next start then checks the stored bytes of `attempt`, unless they are replaced before.
+  void LogSuspect(const Attempt& attempt);
   void LogMissingFlows(const std::vector<FlowId>& flow_ids);
   // The prefix of `attempt` that an earlier incarnation left in its blob. Only the first call for a
   // flow can find one.

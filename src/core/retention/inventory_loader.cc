@@ -30,6 +30,14 @@ void InventoryLoader::RestoreFlows(CoflowKey key, std::span<const FlowRecord> fl
     location.record_index = holding->storage.RestorePayload(payload);
   }
   for (const FlowRecord& flow : flows) {
+    const CopyId id = MakeCopyId(key, inventory_.services_.options.host, flow.attempt);
+    if (const ManifestFlow* stored =
+            flow.durable_size == 0 ? holding->manifest->FindFlow(id.flow_id) : nullptr;
+        stored != nullptr && stored->attempt == flow.attempt) {
+      suspect_flows_.insert(id);
+      continue;
+    }
+    suspect_flows_.erase(id);
     holding->manifest->RemoveFlow(flow.attempt.flow_id);
     holding->storage.RestoreProgress(flow);
     if (flow.durable_size < flow.attempt.size) continue;

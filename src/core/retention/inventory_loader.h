@@ -3,6 +3,7 @@
 // disk lacks is missing, and one that the disk has and the manifest does not list is ignored.
 #pragma once
 
+#include "core/retention/copy_store.h"
 #include "core/retention/inventory.h"
 
 namespace coflow {
@@ -23,6 +24,8 @@ class InventoryLoader {
   void RemoveFlow(CoflowKey key, FlowId flow_id);
   // Drops the flows of recomputable coflows, whose syncs and releases were not recorded.
   void FinishReplay();
+  // Those of FlowStorage::LogSuspect, and those that were being written again.
+  absl::btree_set<CopyId> TakeSuspectFlows() { return std::exchange(suspect_flows_, {}); }
 
   // Call once the facts have caught up.
   void StartRecovery(std::function<void()> on_recovered);
@@ -36,6 +39,7 @@ class InventoryLoader {
   void SuspendHolding(Holding& holding);
 
   Inventory& inventory_;
+  absl::btree_set<CopyId> suspect_flows_;
   std::vector<CoflowKey> unsynced_keys_;
   std::optional<CoflowKey> cursor_ = 0;
   // Of the coflow at the cursor, while it takes several slices.

@@ -233,7 +233,10 @@ void Repairer::HandleVerdict(CoflowKey key, FlowId flow_id, Integrity integrity)
     FinishTask(key, flow_id);
     holding->manifest->SetFlowState(*flow, is_intact ? FlowState::kStored : FlowState::kMissing);
     inventory_.NoteChange(key);
-    if (!is_intact) search_.Invalidate();
+    if (!is_intact) {
+      search_.Invalidate();
+      holding->storage.LogSuspect(flow->attempt);
+    }
     if (is_intact && (!has_holder || holder_monitor_.IsSilent(flow->holder)))
       return AssignHolder(*holding, *flow, 0);
     if (has_holder) EnqueueFlow(flow->holder, {{key, flow_id}});

@@ -123,7 +123,10 @@ void StoredCoflows::ReplayLog() {
             [&](const legacy::ReplicaRecord& record) {
               get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
             },
-            [&](const ClockRecord& record) { loader_.RestoreClock(record); }, restore_copy,
+            [&](const ClockRecord& record) { loader_.RestoreClock(record); },
+            [&](const CopyRecord& record) {
+              if (payload || !copies_.RestoreSuspect(record, group)) restore_copy(record);
+            },
             [&](const CopyBatchRecord& record) {
               copies_.RestoreBatch(record, group, payload ? payload : MemoryPayload::Allocate(0));
             },
@@ -169,6 +172,7 @@ void StoredCoflows::LoadHoldings() {
     list_requests_.HandleRecovery();
     repairer_.Start();
     for (const CopyId& id : std::exchange(flows_without_blobs_, {})) scrubber_.MarkUnreadable(id);
+    for (const CopyId& id : loader_.TakeSuspectFlows()) scrubber_.MarkUnreadable(id);
     owner_check_.StartTimeout();
   });
 }
@@ -354,6 +358,7 @@ void StoredCoflows::HandleDamage(const CopyId& id) {
       fmt::format("the copy of flow {} for host {} is missing or damaged; requesting a new one",
                   id.flow_id, id.receiver));
   ++services_.metrics.copies_damaged;
+  copies_.LogSuspect(id);
   loss_reporter_.ReportLoss(id.receiver);
   for (const HostId partner : copies_.GetPartners(id)) loss_reporter_.ReportLoss(partner);
 }
