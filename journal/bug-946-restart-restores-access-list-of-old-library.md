@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: wrong answer
-Remaining: A process with the library of 0.5.0 still gets its older access list back if it reconnects over 1 s after the daemon's restart.
+Remaining: A process with the library of 0.5.0 still gets its older access list back if it reconnects over 1 s after the daemon's restart; otherwise callers on whom the lists disagree get `unavailable` until a process restarts.
 
 **Found by** the independent, model-run test of the clients.
 
@@ -15,8 +15,7 @@ user got replies for as long as the older process ran (Q11, Q16).
 a registration with its list was the newest, it takes that one's time.
 
 **What remains.** That library sends the same bytes for a renewal and for a first registration, so only the time of arrival separates
-them. A process that was suspended counts as new, and one that first registers within that second counts as old. A daemon of 0.5.0 has reported
-no list, so after the upgrade itself the process with the newer library counts as the newer one. The start time of the process would
+them. A process that was suspended counts as new. Within that second the order is unknown, and a caller needs both lists (K954). The start time of the process would
 decide most of these cases, but the packaged daemon cannot see other users' processes.
 
 **Cost.** None.

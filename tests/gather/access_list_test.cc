@@ -68,12 +68,12 @@ TEST_F(AccessListRenewalTest, FurtherRestartsKeepTheExpiryOfTheNewerList) {
   EXPECT_EQ(CallService(), std::nullopt);
 }
 
-TEST_F(AccessListRenewalTest, RenewalWithoutATimeIsOlderThanTheNewestRegistration) {
+TEST_F(AccessListRenewalTest, RenewalWithoutATimeDoesNotOverrideAnotherList) {
   RegisterWithoutTime(1000, /*allow_all_users=*/true);
   Register(1001, start_time_ - 1ms, {kTestService});
-  EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
   RegisterWithoutTime(1002, /*allow_all_users=*/true);
-  EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
   RegisterWithoutTime(1003, /*allow_all_users=*/true, /*may_be_renewal=*/false);
   EXPECT_EQ(CallService(), std::nullopt);
 }
@@ -84,10 +84,19 @@ TEST_F(AccessListRenewalTest, RenewalWithoutATimeStaysTheNewestInEitherOrder) {
     Register(1000, start_time_ - 2ms,
              {kTestService, {.allow_all_users = true}, AccessList{start_time_ - 1ms}});
     if (!is_first) RegisterWithoutTime(1001, /*allow_all_users=*/false);
-    RegisterWithoutTime(1002, /*allow_all_users=*/true);
     EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
+    RegisterWithoutTime(1002, /*allow_all_users=*/true);
+    EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
     for (const ClientId client : {1000, 1001, 1002}) host_.GetNode().HandleDisconnect(client);
   }
+}
+
+TEST_F(AccessListRenewalTest, RenewalDoesNotOverrideAListOfUnknownAge) {
+  Register(1000, start_time_ - 1ms, {kTestService, {.allow_all_users = true}});
+  RegisterWithoutTime(1001, /*allow_all_users=*/false);
+  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
+  Register(1002, host_.GetLocalTime(), {kTestService, {.allow_all_users = true}});
+  EXPECT_EQ(CallService(), std::nullopt);
 }
 
 TEST_F(AccessListRenewalTest, FirstRegistrationsKeepTheirOrderJustAfterTheStart) {
