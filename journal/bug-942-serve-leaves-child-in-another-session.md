@@ -14,6 +14,6 @@ only to kill the program's session.
 them all first, so that none changes its parent during the search. The manual has its earlier promise again. A daemon that has
 left its parent, the session and stdout is no child any longer, and survives as before.
 
-**Cost.** A cancellation reads two entries of `/proc` for each session leader of the host, in each scan.
+**Cost.** A cancellation reads two entries of `/proc` for each session leader of the host, in each scan; see K955.
 
 **Tests.** The cases `new_session` and `orphan_in_new_session` of `test_serve_kills_a_child_in_another_process_group` fail without the fix.

@@ -24,19 +24,40 @@ pid_t ReadParentSessionId(const std::filesystem::path& process_directory) {
   return -1;
 }
 
-bool WritesToPipe(const std::filesystem::path& process_directory, ino_t inode) {
+std::string ReadOutputName(const std::filesystem::path& process_directory) {
   std::error_code error;
-  return std::filesystem::read_symlink(process_directory / "fd/1", error) ==
-         fmt::format("pipe:[{}]", inode);
+  return std::filesystem::read_symlink(process_directory / "fd/1", error).string();
 }
 
 }  // namespace
 
+std::future<void> ProcessTreeKiller::StartKill(pid_t leader_id, ino_t output_inode) {
+  kill(-leader_id, SIGSTOP);
+  const std::lock_guard lock(mutex_);
+  programs_.push_back({leader_id, output_inode});
+  program_added_.notify_one();
+  return programs_.back().killed.get_future();
+}
+
+void ProcessTreeKiller::RunThread(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (program_added_.wait(lock, stop, [this] { return !programs_.empty(); })) {
+    std::vector<Program> programs = std::exchange(programs_, {});
+    lock.unlock();
+    KillPrograms(std::move(programs));
+    lock.lock();
+  }
+}
+
 // No system call signals a whole session. The processes are stopped first, because one can fork
 // during a scan, and the children of a killed one have another parent.
-void KillProcessTree(pid_t leader_id, ino_t output_inode) {
-  kill(-leader_id, SIGSTOP);
-  absl::flat_hash_set<pid_t> session_ids{leader_id};
+void ProcessTreeKiller::KillPrograms(std::vector<Program> programs) {
+  absl::flat_hash_set<pid_t> session_ids;
+  absl::flat_hash_set<std::string> output_names;
+  for (const Program& program : programs) {
+    session_ids.insert(program.leader_id);
+    output_names.insert(fmt::format("pipe:[{}]", program.output_inode));
+  }
   absl::flat_hash_set<pid_t> stopped_ids;
   for (bool has_new_process = true; std::exchange(has_new_process, false);) {
     std::error_code error;
@@ -47,7 +68,7 @@ void KillProcessTree(pid_t leader_id, ino_t output_inode) {
       const pid_t session_id = getsid(id);
       if (session_id == id && !session_ids.contains(id) &&
           (session_ids.contains(ReadParentSessionId(*entry)) ||
-           WritesToPipe(*entry, output_inode))) {
+           output_names.contains(ReadOutputName(*entry)))) {
         session_ids.insert(id);
         has_new_process = true;
       }
@@ -55,8 +76,11 @@ void KillProcessTree(pid_t leader_id, ino_t output_inode) {
         has_new_process |= kill(id, SIGSTOP) == 0;
     }
   }
-  kill(-leader_id, SIGKILL);
   for (const pid_t id : stopped_ids) kill(id, SIGKILL);
+  for (Program& program : programs) {
+    kill(-program.leader_id, SIGKILL);
+    program.killed.set_value();
+  }
 }
 
 }  // namespace coflow

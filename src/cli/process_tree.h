@@ -2,10 +2,37 @@
 
 #include <sys/types.h>
 
+#include <condition_variable>
+#include <future>
+#include <mutex>
+#include <thread>
+#include <vector>
+
 namespace coflow {
 
-// Kills the session of `leader_id`, and every session that its descendants have started. A session
-// whose leader has lost its parent counts if its stdout is still the pipe `output_inode`.
-void KillProcessTree(pid_t leader_id, ino_t output_inode);
+// Kills programs with their descendants. Finding those takes a scan of /proc, so it runs on a
+// thread of its own, and once for all the programs that wait. Thread-safe.
+class ProcessTreeKiller {
+ public:
+  // Kills the session of `leader_id`, and every session that its descendants have started. A
+  // session whose leader has lost its parent counts if its stdout is still the pipe `output_inode`.
+  // The leader must not be reaped until the result is ready.
+  std::future<void> StartKill(pid_t leader_id, ino_t output_inode);
+
+ private:
+  struct Program {
+    pid_t leader_id = 0;
+    ino_t output_inode = 0;
+    std::promise<void> killed;
+  };
+
+  static void KillPrograms(std::vector<Program> programs);
+  void RunThread(const std::stop_token& stop);
+
+  std::mutex mutex_;
+  std::condition_variable_any program_added_;
+  std::vector<Program> programs_;
+  std::jthread thread_{[this](const std::stop_token& stop) { RunThread(stop); }};
+};
 
 }  // namespace coflow

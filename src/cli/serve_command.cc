@@ -60,9 +60,9 @@ class HandlerProcess {
     return {};
   }
 
-  void Kill() {
+  void Kill(ProcessTreeKiller& killer) {
     const std::lock_guard lock(mutex_);
-    if (!is_reaped_) KillProcessTree(process_id_, output_inode_);
+    if (!is_reaped_ && !killed_.valid()) killed_ = killer.StartKill(process_id_, output_inode_);
     ipc::SignalEvent(kill_event_.Get());
   }
 
@@ -70,12 +70,14 @@ class HandlerProcess {
   [[nodiscard]] int GetKillEvent() const { return kill_event_.Get(); }
 
   Result<> WaitForExit() {
-    // The process is reaped only under the mutex, because its id can be reused from then on.
+    // The process is reaped only after any kill, because its id can be reused from then on.
     siginfo_t info{};
     TEMP_FAILURE_RETRY(waitid(P_PID, process_id_, &info, WEXITED | WNOWAIT));
-    const std::lock_guard lock(mutex_);
-    waitpid(process_id_, nullptr, 0);
+    std::unique_lock lock(mutex_);
     is_reaped_ = true;
+    lock.unlock();
+    if (killed_.valid()) killed_.wait();
+    waitpid(process_id_, nullptr, 0);
     if (info.si_code == CLD_EXITED && info.si_status == 0) return {};
     return MakeError(ErrorCode::kInternal, "the program ended with {} {}",
                      info.si_code == CLD_EXITED ? "exit status" : "signal", info.si_status);
@@ -87,6 +89,7 @@ class HandlerProcess {
   ipc::Descriptor kill_event_;
   std::mutex mutex_;
   bool is_reaped_ = false;
+  std::future<void> killed_;
 };
 
 std::vector<std::string> BuildEnvironment(const Request& request) {
@@ -109,7 +112,8 @@ std::vector<std::string> BuildEnvironment(const Request& request) {
 }
 
 // Runs `command` with the request on its stdin, and returns its stdout.
-Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request& request) {
+Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request& request,
+                          ProcessTreeKiller& killer) {
   // A file, unlike a pipe, takes the whole request even if the program does not read it.
   const ipc::Descriptor input(memfd_create("request", MFD_CLOEXEC));
   std::array<int, 2> pipe_ends{};
@@ -123,11 +127,11 @@ Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request
       process->Start(command, BuildEnvironment(request), input.Get(), pipe_ends[1]);
   close(pipe_ends[1]);
   if (!started) return tl::unexpected(started.error());
-  request.AddCancelCallback([process] { process->Kill(); });
+  request.AddCancelCallback([process, &killer] { process->Kill(killer); });
 
   Result<std::string> reply =
       ReadStream(reader.Get(), "the program's output", kMaxReplyBytes, process->GetKillEvent());
-  if (!reply) process->Kill();
+  if (!reply) process->Kill(killer);
   const Result<> exited = process->WaitForExit();
   if (!reply) return tl::unexpected(reply.error());
   return exited.map([&] { return Buffer(std::move(*reply)); });
@@ -169,9 +173,10 @@ class ServeCommand final : public Command {
       if (!bytes) return tl::unexpected(bytes.error());
       fixed_reply = std::move(*bytes);
     }
-    const auto handle_request = [this, &fixed_reply](const Request& request) {
+    std::unique_ptr<ProcessTreeKiller> killer;
+    const auto handle_request = [this, &fixed_reply, &killer](const Request& request) {
       const Result<Buffer> reply = command_.empty() ? fixed_reply.value_or(request.GetPayload())
-                                                    : RunProgram(command_, request);
+                                                    : RunProgram(command_, request, *killer);
       reply ? request.Reply(*reply) : request.Fail(reply.error());
     };
 
@@ -182,6 +187,7 @@ class ServeCommand final : public Command {
     sigemptyset(&stop_signals);
     for (const int number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, number);
     pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+    if (!command_.empty()) killer = std::make_unique<ProcessTreeKiller>();
     const auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
     return connection->client->Serve(service_, handle_request, options_).map([&] {
