@@ -1,8 +1,10 @@
 #include "ipc/available_memory.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -36,6 +38,12 @@ uint64_t FindSmallestHeadroom(const std::filesystem::path& mount_path, std::file
   }
 }
 
+uint64_t EstimatePhysicalMemory() {
+  const std::optional<uint64_t> kibibytes = ReadStatistic("/proc/meminfo", "MemAvailable:");
+  return std::min(kibibytes ? *kibibytes << 10 : UINT64_MAX,
+                  EstimateCgroupMemory("/proc/self/cgroup", "/sys/fs/cgroup"));
+}
+
 }  // namespace
 
 uint64_t EstimateCgroupMemory(const std::filesystem::path& membership_path,
@@ -59,8 +67,7 @@ uint64_t EstimateCgroupMemory(const std::filesystem::path& membership_path,
 }
 
 uint64_t EstimateAvailableMemory() {
-  const std::optional<uint64_t> kibibytes = ReadStatistic("/proc/meminfo", "MemAvailable:");
-  uint64_t size = kibibytes ? *kibibytes << 10 : UINT64_MAX;
+  uint64_t size = EstimatePhysicalMemory();
   for (const auto& [resource, name] :
        {std::pair(RLIMIT_DATA, "VmData:"), std::pair(RLIMIT_AS, "VmSize:")}) {
     rlimit limit{};
@@ -68,7 +75,22 @@ uint64_t EstimateAvailableMemory() {
     const uint64_t used_size = ReadStatistic("/proc/self/status", name).value_or(0) << 10;
     size = std::min(size, limit.rlim_cur - std::min(limit.rlim_cur, used_size));
   }
-  return std::min(size, EstimateCgroupMemory("/proc/self/cgroup", "/sys/fs/cgroup"));
+  return size;
+}
+
+// A resource limit makes malloc fail, but a lack of physical memory does not.
+bool CanAllocateBlocks(uint64_t size, uint64_t block_size) {
+  const uint64_t physical_size = EstimatePhysicalMemory();
+  if (physical_size < size && physical_size + mallinfo2().fordblks < size) return false;
+  std::array<void* volatile, 128> blocks{};
+  block_size = std::max(block_size, size / blocks.size() + 1);
+  bool has_failed = false;
+  for (size_t index = 0; index * block_size < size && !has_failed; ++index) {
+    blocks[index] = malloc(block_size);
+    has_failed = blocks[index] == nullptr;
+  }
+  for (void* block : blocks) free(block);
+  return !has_failed;
 }
 
 }  // namespace coflow::ipc

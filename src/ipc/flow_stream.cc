@@ -155,6 +155,9 @@ void FlowAssembler::ChargeChunkBytes(uint64_t size) {
   const uint64_t margin =
       2 * std::clamp(chunk_bytes_, kMinCheckedChunkBytes, kMemoryCheckIntervalBytes);
   if (chunk_bytes_ + margin <= memory_limit_) return;
+  if (chunk_bytes_ < kMinCheckedChunkBytes &&
+      CanAllocateBlocks(chunk_bytes_ + margin, chunk_bytes_))
+    return;
   small_read_bytes = kMinCheckedChunkBytes;  // So that repetitions do not use up the margin.
   Fail(MakeError(ErrorCode::kResourceExhausted,
                  "the flows of up to 1 MiB have at least {} bytes, and the job has {} bytes of "

@@ -74,3 +74,24 @@ def test_retained_results_of_small_reads_reach_the_limit(cluster, lead, senders)
     senders[0].send(spec, 0, bytes(100_000)).wait(300)
     command = [sys.executable, "-c", SMALL_READS_SOURCE, cluster.get_socket_path(0), str(spec)]
     assert subprocess.check_output(command, timeout=300) == b"True 100000\n"
+
+
+FREED_HEAP_SOURCE = r"""
+import re, resource, sys
+import coflow
+
+client, spec = coflow.Client(sys.argv[1]), coflow.Spec(sys.argv[2])
+client.read(spec)
+blocks = [bytes(60_000) for _ in range(1000)]
+del blocks[:-1]  # The last one keeps malloc from returning the others to the kernel.
+used_size = int(re.search(r"VmData:\s*(\d+)", open("/proc/self/status").read())[1]) << 10
+resource.setrlimit(resource.RLIMIT_DATA, (used_size, resource.RLIM_INFINITY))
+print(sum(len(client.read(spec).flows) for _ in range(100)))
+"""
+
+
+def test_small_reads_use_memory_that_the_job_has_freed(cluster, lead, senders):
+    spec = open_coflow(lead, 1, timeout=300)
+    senders[0].send(spec, 0, bytes(10_000)).wait(300)
+    command = [sys.executable, "-c", FREED_HEAP_SOURCE, cluster.get_socket_path(0), str(spec)]
+    assert subprocess.check_output(command, timeout=300) == b"100\n"
