@@ -372,6 +372,20 @@ TEST_F(OutcomeTest, RebootsKeepTheElapsedPartOfARetention) {
   EXPECT_EQ(GetHost(4).GetMetrics().stored_bytes, 0U);
 }
 
+TEST_F(OutcomeTest, TwoRebootsInARowKeepTheElapsedPartOfARetention) {
+  StartCoflow({.timeout = 2s, .flows = {{0, 4, 1}}, .retention = 100s}, 1);
+  cluster->RunFor(75s);
+  for (int count = 0; count < 2; ++count) {
+    GetHost(4).LosePower();
+    ASSERT_TRUE(GetHost(4).Start());
+    cluster->RunFor(3s);
+  }
+  cluster->RunFor(18s);
+  EXPECT_THAT(ReadVerified(coflow, 4, kFlowSize), ElementsAre(0));
+  cluster->RunFor(25s);
+  EXPECT_EQ(GetHost(4).GetMetrics().stored_bytes, 0U);
+}
+
 TEST_F(OutcomeTest, RestartsAfterARebootDoNotProlongRetention) {
   StartCoflow({.timeout = 2s, .flows = {{0, 4, 1}}, .retention = 40s}, 1);
   cluster->RunFor(2s);

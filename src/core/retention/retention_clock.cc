@@ -15,6 +15,12 @@ Time RetentionClock::ConvertTime(const ClockTime& time) const {
 
 void RetentionClock::RecordUntil(Time time) {
   end_time_ = std::max(end_time_, time);
+  // The converted times are about to be written, and another reboot can come at once.
+  if (!has_written_reading_ && restored_reading_ && !timer_.IsSet() &&
+      restored_reading_->clock_id != services_.options.clock_id) {
+    end_time_ = std::max(end_time_, services_.now + 1ns);
+    return WriteReading();
+  }
   timer_.SetIfEarlier(RoundUpToSecond(services_.now + kClockRecordInterval - 1s));
 }
 
