@@ -27,6 +27,15 @@ success, the first incarnation decides nothing, but the next one finds witnesses
 expires the flows of a receiver that has not learned the success. A success that 0.5.0 has forgotten has no recorded rank either, and the
 miss would make a sender that repeats its `Send` erase its copy.
 
+A fourth design was built as a [prototype](../lab/experiments/miss-after-lead-restart.patch). A witness keeps in memory a hash of the boot id,
+clock id and `retry_period` of the last incarnation that compared its replica. If a read quorum has the hash for a spec's boot id and the
+present clock, no commit of that incarnation is lost, and within `retry_period` none is forgotten. The lead then answers `missed`. With it
+the script holds, and 400 `standard` and 100 `many-disks` seeds pass. It is not merged:
+
+- It answers before its watermark is committed, so a later incarnation could still adopt an uncommitted success from the third witness.
+- It does not cover a reboot, a second restart, restarted witnesses or `finish_late`. Its miss has no decision and no `late_flows`.
+- `CapacityTest.SlowPathIsMeasuredAndItsRecoveryIsNoticed` fails with the longer WitnessOpen frame alone, which was not diagnosed.
+
 A shed coflow is missed when its spec is created, so every watch of it starts after its end, and such a watch gets only
 the ending for any coflow. A `demoted` could follow the `missed` that another process of the job has seen; see
 [shedding-in-the-spec.md](shedding-in-the-spec.md).
