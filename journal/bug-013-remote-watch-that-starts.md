@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: other
-Remaining: A job's first watch of a lead's coflows is still told late if it starts near the deadline and its own daemon is stopped, or within half of a guard of it.
+Remaining: A remote watch is still told late if it starts within half of a guard of the deadline, or near it with its daemon stopped and no earlier watch of a running coflow of that lead.
 
 **Found by** the checks of release 0.5.0.
 
@@ -19,8 +19,10 @@ guard before that, or after half of the time left if that is later.
 
 **What remains**: A job's first watch of a lead has only the library's timer if its own daemon is stopped. The library cannot place the
 deadline on its clock, so only an `at_risk` at the start of every remote watch would be in time, and that notice would
-carry no information. The same holds for a watch that starts within that half of a guard, or with a wrong reading.
+carry no information. The same holds for a watch that starts within that half of a guard, or with a wrong reading. An earlier watch that saw only
+a coflow's end does not help: letting the library learn from terminal updates too changed nothing in 3 runs.
 
 **Tests**: `LateWatchTest.NoticePrecedesTheDeadlineWithoutAReadingOfTheLeadsClock`,
 `SessionTest.EstimatesTheDeadlineOfALateWatchFromAnEarlierOne`, which fails without the library's estimate, and the script `status/second_late_watch_on_stopped_daemon`.
 `tests/reproductions/status/late_watch_on_stopped_daemon.py` shows what remains, and is expected to fail.
+So is `status/late_watch_after_watch_of_ended_coflow`.

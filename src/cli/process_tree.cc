@@ -66,14 +66,15 @@ void ProcessTreeKiller::KillPrograms(std::vector<Program> programs) {
       pid_t id = 0;
       if (!absl::SimpleAtoi(entry->path().filename().native(), &id)) continue;
       const pid_t session_id = getsid(id);
-      if (session_id == id && !session_ids.contains(id) &&
-          (session_ids.contains(ReadParentSessionId(*entry)) ||
-           output_names.contains(ReadOutputName(*entry)))) {
-        session_ids.insert(id);
-        has_new_process = true;
+      if (!session_ids.contains(session_id)) {
+        const bool is_leader = session_id == id;
+        if (!output_names.contains(ReadOutputName(*entry)) &&
+            !(is_leader && session_ids.contains(ReadParentSessionId(*entry)))) {
+          continue;
+        }
+        if (is_leader) has_new_process |= session_ids.insert(id).second;
       }
-      if (session_ids.contains(session_id) && stopped_ids.insert(id).second)
-        has_new_process |= kill(id, SIGSTOP) == 0;
+      if (stopped_ids.insert(id).second) has_new_process |= kill(id, SIGSTOP) == 0;
     }
   }
   for (const pid_t id : stopped_ids) kill(id, SIGKILL);

@@ -14,9 +14,8 @@ namespace coflow {
 // thread of its own, and once for all the programs that wait. Thread-safe.
 class ProcessTreeKiller {
  public:
-  // Kills the session of `leader_id`, and every session that its descendants have started. A
-  // session whose leader has lost its parent counts if its stdout is still the pipe `output_inode`.
-  // The leader must not be reaped until the result is ready.
+  // Kills the session of `leader_id`, every session that its descendants have started, and every
+  // process whose stdout is the pipe `output_inode`. Reap the leader only once the result is ready.
   std::future<void> StartKill(pid_t leader_id, ino_t output_inode);
 
  private:

@@ -271,8 +271,13 @@ def test_serve_with_ignored_sigchld(lead, start_serve):
 
 @pytest.mark.parametrize(
     "template",
-    ["timeout 200 {};", "setsid --wait timeout 200 {} > /dev/null;", "setsid {} &"],
-    ids=["same_session", "new_session", "orphan_in_new_session"],
+    [
+        "timeout 200 {};",
+        "setsid --wait timeout 200 {} > /dev/null;",
+        "setsid {} &",
+        """setsid sh -c '"$@" &' - {};""",
+    ],
+    ids=["same_session", "new_session", "orphan_in_new_session", "session_without_leader"],
 )
 def test_serve_kills_a_child_in_another_process_group(
     lead, start_serve, cluster_directory, template
