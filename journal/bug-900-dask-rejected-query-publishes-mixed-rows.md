@@ -13,10 +13,16 @@ without that error, and since the fix of K852 the client's own error ends with i
 
 **Fix.** `publish_dataset` raises the `DataLossError` of such a future and publishes nothing. The scheduler checks after
 it has read the client's graphs. `Queue.put` and `Variable.set` do not name their client to the scheduler, so the client
-checks those itself, after a marker has made the round trip behind its graphs.
+checks those itself, after a marker has made the round trip behind its graphs. A graph that uses another client's futures
+directly is checked as if it contained their shuffle.
 
-**Cost.** One lookup for each published key. The first `put` or `set` of a future after a graph of several keys waits
+**What failed.** The independent, model-run test of the first version found that it missed lists of futures, failed
+`timeout=0`, and let plain values overtake futures.
+
+**Cost.** One lookup for each published key. The first `put` or `set` after a graph of several keys waits
 until the scheduler has read that graph.
 
 **Tests.** `test_rejected_query_is_not_published` and `test_rejected_query_is_not_shared`, which fail without the fix.
-Scripts: `connectors/dask_rejected_query_publishes_mixed_rows`, `connectors/dask_rejected_query_enqueues_mixed_rows`.
+Scripts: `connectors/dask_rejected_query_publishes_mixed_rows`, `connectors/dask_rejected_query_enqueues_mixed_rows`,
+`connectors/dask_rejected_query_enqueues_list`, `connectors/dask_import_changes_queue_put`.
+`test_task_on_the_futures_of_another_client_does_not_mix_runs` and `test_queue_accepts_a_future_with_a_timeout_of_zero` fail with the first version.

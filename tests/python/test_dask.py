@@ -975,12 +975,34 @@ def test_rejected_query_is_not_shared(dask_client, container_class):
         container = container_class("rows", other_client)
         share_future = container.put if container_class is distributed.Queue else container.set
         for future in other_client.compute(outputs):
-            with pytest.raises(coflow.DataLossError, match="earlier query"):
-                share_future(future)
+            for value in (future, [future]):
+                with pytest.raises(coflow.DataLossError, match="earlier query"):
+                    share_future(value)
             future.release()
         wait_until(lambda: not other_client.futures)
         share_future(other_client.compute(outputs[:3])[0])
         assert_partitions_equal([container.get().result(timeout=120)], expected[:1])
+
+
+def test_task_on_the_futures_of_another_client_does_not_mix_runs(dask_client):
+    outputs = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow").to_delayed()
+    expected = dask_client.gather(futures := dask_client.compute(outputs[:3]))
+    dask_client.gather(futures := futures + dask_client.compute(outputs[3:]))
+    with (
+        distributed.Client(dask_client.scheduler.address, set_as_default=False) as producer,
+        distributed.Client(dask_client.scheduler.address, set_as_default=False) as consumer,
+    ):
+        with pytest.raises(coflow.DataLossError, match="earlier query"):
+            consumer.submit(pandas.concat, producer.compute(outputs)).result(timeout=120)
+        assert_partitions_equal(consumer.submit(list, futures[:3]).result(timeout=120), expected)
+
+
+def test_queue_accepts_a_future_with_a_timeout_of_zero(dask_client):
+    distributed.wait(futures := dask_client.map(abs, [-1, -2]))
+    queue = distributed.Queue()
+    for future in futures:
+        queue.put(future, timeout=0)
+    assert dask_client.gather(queue.get(batch=True)) == [1, 2]
 
 
 def test_client_uses_a_dataset_after_dropping_its_rejected_query(dask_client):

@@ -254,7 +254,8 @@ class LineageTable:
             barriers = map(scheduler.tasks.get, self._lineage_by_barrier.keys() & graph_keys)
             clear_dropped_errors(scheduler, _list_descendants(barriers))
         requested_tasks = [scheduler.tasks[key] for key in requested_keys]
-        conflicts = self._check_query(requested_tasks, graph_keys)
+        foreign_barrier_keys = self._find_foreign_barriers(client, graph_tasks)
+        conflicts = self._check_query(requested_tasks, graph_keys | foreign_barrier_keys)
         conflicts += self._check_announced_queries(client, requested_keys)
         for task in graph_tasks:
             errors = self._client_errors_by_task.get(task.key, {})
@@ -354,6 +355,20 @@ class LineageTable:
         self._lineage_by_barrier.clear()
         self._barriers_by_task.clear()
         self._client_errors_by_task.clear()
+
+    def _find_foreign_barriers(self, client: str, graph_tasks: list[Any]) -> set[str]:
+        """Returns the barriers before the tasks of which only other clients have futures.
+
+        Their query may be rejected, which `client` would not see. A dataset, a queue or a variable
+        is a holder without a connection, and its futures have been checked.
+        """
+        other_clients = self._scheduler.client_comms.keys() - {client}
+        return {
+            barrier_key
+            for task in graph_tasks
+            for barrier_key in self._barriers_by_task.get(task.key, ())
+            if task.who_wants and {holder.client_key for holder in task.who_wants} <= other_clients
+        }
 
     def _check_announced_queries(
         self, client: str, requested_keys: set[Any]

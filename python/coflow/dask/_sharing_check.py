@@ -5,47 +5,62 @@ whoever got that key would get rows of the wrong run. The functions here run on 
 """
 
 import asyncio
+import concurrent.futures
 import functools
 import uuid
 import weakref
 from collections.abc import Callable, Collection
 from typing import Any
 
-from dask.utils import parse_timedelta
-from distributed import Future, Queue, Variable
+from distributed import Future, Queue, Variable, futures_of
 
 from coflow.dask._lineage import RejectedQueryError
 
-# By client: its latest query of several keys, until the scheduler is known to have read it.
-_unconfirmed_queries: weakref.WeakKeyDictionary[Any, object] = weakref.WeakKeyDictionary()
+# By each client that has submitted a query of several keys: the wait for the rejections of all
+# those, or None if nothing has needed it since the last.
+_wait_by_client: weakref.WeakKeyDictionary[
+    Any, concurrent.futures.Future[None] | None
+] = weakref.WeakKeyDictionary()
 
 
 def record_submitted_query(client: Any, keys: Collection[Any]) -> None:
     """One started task has the rows of one run, so only several can be rejected as a mix."""
     if len(keys) > 1:
-        _unconfirmed_queries[client] = object()
+        with client._refcount_lock:
+            _wait_by_client[client] = None
+
+
+async def _wait_for_marker(client: Any) -> None:
+    """The scheduler handles a client's stream in order, and reports an unknown key as cancelled."""
+    marker = Future(f"coflow-marker-{uuid.uuid4().hex}", client)
+    client._send_to_scheduler({"op": "report-key", "key": marker.key})
+    await marker._state.wait()
 
 
 async def _wait_for_rejections(client: Any) -> None:
-    """The scheduler handles a client's stream in order, and reports an unknown key as cancelled."""
-    if query := _unconfirmed_queries.get(client):
-        marker = Future(f"coflow-marker-{uuid.uuid4().hex}", client)
-        client._send_to_scheduler({"op": "report-key", "key": marker.key})
-        await marker._state.wait()
-        if _unconfirmed_queries.get(client) is query:
-            del _unconfirmed_queries[client]
+    """It can run on another client's event loop. Concurrent calls return in their order."""
+    if client is None or client.status != "running" or client not in _wait_by_client:
+        return
+    with client._refcount_lock:
+        wait = _wait_by_client[client]
+        if wait is None:
+            loop = client.loop.asyncio_loop
+            wait = asyncio.run_coroutine_threadsafe(_wait_for_marker(client), loop)
+            _wait_by_client[client] = wait
+    await asyncio.shield(asyncio.wrap_future(wait))
 
 
 def _add_check(share_builtin: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(share_builtin)
     async def share_value(container: Any, value: Any, timeout: Any = None) -> None:
-        if isinstance(value, Future) and (client := value.client):
-            if client.status == "running":  # Its event loop need not be the container's.
-                wait, loop = _wait_for_rejections(client), client.loop.asyncio_loop
-                completion = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(wait, loop))
-                await asyncio.wait_for(completion, parse_timedelta(timeout))
-            if value.status == "error" and isinstance(value._state.exception, RejectedQueryError):
-                raise RejectedQueryError(*value._state.exception.args)
+        # A value without a future waits too, so that it overtakes none.
+        await _wait_for_rejections(container.client)
+        futures = futures_of(value)
+        for client in {future.client for future in futures} - {container.client}:
+            await _wait_for_rejections(client)
+        for future in futures:
+            if future.status == "error" and isinstance(future._state.exception, RejectedQueryError):
+                raise RejectedQueryError(*future._state.exception.args)
         await share_builtin(container, value, timeout)
 
     return share_value

@@ -1,0 +1,43 @@
+#!/usr/bin/python3
+"""docs/dask.md#failures: `Queue.put` and `Variable.set` raise DataLossError for a rejected query.
+
+As dask_rejected_query_enqueues_mixed_rows, but the value is the list of the query's futures, and
+another client submits a task on it. In the control, the first client computes all outputs in one
+query.
+"""
+
+import contextlib
+import time
+
+import support
+from dask_rejected_query_enqueues_mixed_rows import INPUT_COUNT, ROW_COUNT, assign_random_keys
+
+
+def check_promise(arguments):
+    import dask.dataframe
+    import distributed
+    import pandas
+
+    import coflow.dask
+
+    cluster = support.DaskCluster(support.Cluster(arguments))
+    frame = dask.dataframe.from_dict({"row_id": range(ROW_COUNT)}, npartitions=INPUT_COUNT)
+    frame = frame.map_partitions(assign_random_keys).shuffle("key", shuffle_method="coflow")
+    outputs, futures = frame.to_delayed(), []
+    for query in [outputs] if arguments.control else [outputs[:2], outputs[2:]]:
+        futures += cluster.client.compute(query)
+        distributed.wait(futures, 60)
+        time.sleep(0.5)
+    producer, consumer = distributed.Client(cluster.address), distributed.Client(cluster.address)
+    shared_futures = producer.compute(outputs)
+    missing_counts = {}
+    for container_type, method_name in (distributed.Queue, "put"), (distributed.Variable, "set"):
+        with contextlib.suppress(coflow.DataLossError):
+            getattr(container_type("rows", producer), method_name)(shared_futures)
+            rows = consumer.submit(pandas.concat, container_type("rows", consumer).get()).result(60)
+            missing_counts[container_type.__name__] = ROW_COUNT - rows.row_id.nunique()
+    return not any(missing_counts.values()), f"missing rows, of {ROW_COUNT}: {missing_counts}"
+
+
+if __name__ == "__main__":
+    support.run_reproduction(check_promise, __doc__, uses_dask=True)
