@@ -78,6 +78,16 @@ class Log {
     [[nodiscard]] Result<> VerifyModified() const;
   };
 
+  // The position of the checks' pass over the durable frames, all of which a start needs.
+  struct FrameCursor {
+    uint64_t segment_index = 0;
+    uint64_t offset = 0;
+    uint64_t end = 0;
+
+    // Verifies the headers and entries of the next frames before `end`. Blocking.
+    Result<> VerifySlice(FileSystem& file_system, HostId host_id);
+  };
+
   struct WriteTask {
     std::shared_ptr<const SealedSegments> sealed_segments;
     FileRef file;
@@ -121,6 +131,8 @@ class Log {
 
   // log_check.cc
   std::shared_ptr<const SealedSegments> GetSealedSegments();
+  // Moves `frame_cursor_` on if it has reached its end.
+  void AdvanceFrameCursor();
 
   // log_maintenance.cc
   void ScheduleTick();
@@ -187,6 +199,8 @@ class Log {
   uint64_t failed_check_count_ = 0;  // Since the last success.
   uint64_t marker_sync_count_ = 0;   // The value of log_sync_count when a marker was last synced.
   bool is_checking_ = false;
+  FrameCursor frame_cursor_{UINT64_MAX};  // The recovery was the first pass.
+  uint64_t idle_check_count_ = 0;         // Since the end of the last pass.
 
   std::optional<Error> write_error_;
   uint64_t failed_write_count_ = 0;  // Since the last success.

@@ -172,7 +172,8 @@ Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, ui
                                    HostId host_id) {
   SegmentHeader header;
   const Result<> result = file.Read(0, std::as_writable_bytes(std::span(&header, 1)));
-  if (!result && result.error().code != ErrorCode::kDataLoss) return tl::unexpected(result.error());
+  if (!result && file.GetSize().value_or(sizeof header) >= sizeof header)
+    return tl::unexpected(result.error());
   if (!result || header.magic != kMagic || header.checksum != ComputeHeaderChecksum(header, 0) ||
       header.index != index) {
     return MakeCorruptionError(path, 0, "invalid segment header");

@@ -167,5 +167,21 @@ TEST_F(CopyQuotaTest, LocalFlowIsRefusedIfTheOnlyHostWithRoomStaysUnable) {
   }
 }
 
+TEST_F(CopyQuotaTest, LongTransferDoesNotShortenTheWaitForARestartingHost) {
+  ASSERT_EQ(StoreFlow(1, 2, 40'000), std::nullopt);
+  ASSERT_EQ(StoreFlow(2, 1, 40'000), std::nullopt);
+  GetHost(3).Kill();
+  const Coflow coflow = Launch(0, {.timeout = 500s, .flows = {{0, 0, 0}}}, 40'000);
+  cluster->RunFor(19s);
+  DropFrames<DataFrame>(INT_MAX);
+  ASSERT_TRUE(GetHost(3).Start());
+  cluster->RunFor(6s);
+  GetHost(3).Kill();
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(3s);
+  ASSERT_TRUE(GetHost(3).Start());
+  EXPECT_EQ(GetError(coflow.sends[0]), std::nullopt);
+}
+
 }  // namespace
 }  // namespace coflow

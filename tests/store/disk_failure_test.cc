@@ -1,6 +1,7 @@
 // Failed and stalled disks, and directories that were changed from outside.
 #include <future>
 
+#include "base/error.h"
 #include "store/directory_identity.h"
 #include "store/log_format.h"
 #include "store/store_fixture.h"
@@ -192,6 +193,56 @@ TEST(StalledExecutorTest, TimesAStalledJobAndStopsWithoutIt) {
     executor.Stop(Duration::zero());
   }
   resumed.set_value();
+}
+
+TEST_F(DiskFailureTest, UnreadableSegmentHeaderIsNotCalledCorrupt) {
+  struct UnreadableFile final : File {
+    [[nodiscard]] Result<> Read(uint64_t /*offset*/, MutableBytes /*destination*/) const override {
+      return MakeError(ErrorCode::kDataLoss, "Input/output error");
+    }
+    Result<> Write(uint64_t /*offset*/, std::span<const Bytes> /*parts*/) override { return {}; }
+    Result<> Sync() override { return {}; }
+    Result<> Truncate(uint64_t /*size*/) override { return {}; }
+    [[nodiscard]] Result<uint64_t> GetSize() const override { return size; }
+    uint64_t size = kSegmentHeaderBytes;
+  } file;
+  EXPECT_EQ(ReadSegmentHeader(file, "path", 1, 0).error().message, "Input/output error");
+  --file.size;
+  EXPECT_THAT(ReadSegmentHeader(file, "path", 1, 0).error().message,
+              testing::HasSubstr("is corrupt"));
+}
+
+TEST_F(DiskFailureTest, ChecksFindADamagedFrameInEverySegment) {
+  for (uint64_t key = 0; key < 20; ++key) {
+    Append(key, "record", MakeText(20'000, key));
+    ASSERT_TRUE(Sync());
+    executor.RunUntilIdle();
+    if (key == 10) {
+      ASSERT_EQ(Restart(), "");
+    }
+  }
+  const auto count_failed_checks = [&] {
+    int failure_count = 0;
+    for (int count = 0; count < 150; ++count) {
+      store->StartDiskCheck();
+      executor.RunJobs();
+      failure_count += store->GetDiskFailure().has_value();
+    }
+    return failure_count;
+  };
+  int segment_count = 0;
+  const std::vector<FileInfo> files = disk->ListFiles().value();
+  for (const FileInfo& info : files) {
+    const FileRef file = disk->Open(info.name, OpenMode::kRead).value();
+    const auto salt = ReadSegmentHeader(*file, "", ParseSegmentName(info.name).value_or(0), 0);
+    if (!salt || !ReadFrame(*file, *salt, kSegmentHeaderBytes, info.size).value()) continue;
+    ++segment_count;
+    ASSERT_TRUE(disk->CorruptByte(info.name, kSegmentHeaderBytes + 10));
+    EXPECT_GT(count_failed_checks(), 50) << info.name;
+    ASSERT_TRUE(disk->CorruptByte(info.name, kSegmentHeaderBytes + 10));
+    EXPECT_EQ(count_failed_checks(), 0) << info.name;
+  }
+  EXPECT_GT(segment_count, 1);
 }
 
 }  // namespace

@@ -270,6 +270,10 @@ bool Repairer::RecordRefusal(HostId peer, const CopyResultFrame& frame) {
   if (flow == uncopied_flows_.end() || holding == nullptr) return false;
   UncopiedFlow& uncopied = flow->second;
   uncopied.is_over_quota[peer] = frame.is_over_quota;
+  // Refusals follow each other quickly, unless a host was taking the copy in between.
+  if (std::exchange(uncopied.refusal_time, services_.now) <
+      services_.now - GetRepairDelay(services_))
+    uncopied.wait_expiry = kNever;
   if (!frame.is_over_quota) return false;
   if (uncopied.is_local && uncopied.wait_expiry == kNever) {
     Duration timeout = GetSilenceLimit(services_);

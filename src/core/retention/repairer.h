@@ -79,6 +79,7 @@ class Repairer {
   struct UncopiedFlow {
     bool is_local = false;                        // No other host has had a copy.
     absl::btree_map<HostId, bool> is_over_quota;  // By the last refusal of each host.
+    Time refusal_time;                            // Of the last one.
     Time wait_expiry = kNever;                    // See RecordRefusal.
   };
   struct Handover {

@@ -140,7 +140,9 @@ size_t Scrubber::CountUnconfirmedLosses(const Holding& holding) {
 
 std::optional<Integrity> Scrubber::FindIntegrity(const CopyId& id) {
   if (!suspects_.contains(id) || !FindVersion(id)) return std::nullopt;
-  return IsVerdictPending(id) ? Integrity::kSuspect : Integrity::kDamaged;
+  const std::shared_ptr<PayloadRead>& read = suspects_.at(id).stalled_read;
+  return IsVerdictPending(id) && (!read || read->is_complete) ? Integrity::kSuspect
+                                                              : Integrity::kDamaged;
 }
 
 void Scrubber::VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,

@@ -35,7 +35,8 @@ class Scrubber {
   [[nodiscard]] bool IsVerdictPending(const CopyId& id);
   // Counts the holding's flows in the state kLost whose verdict is pending.
   [[nodiscard]] size_t CountUnconfirmedLosses(const Holding& holding);
-  // The verdict on bytes that are still on the disk, unless they count as intact.
+  // The verdict on bytes that are still on the disk, unless they count as intact. It is for a
+  // repair, which cannot wait for a stalled read, so that counts as damage.
   [[nodiscard]] std::optional<Integrity> FindIntegrity(const CopyId& id);
 
   // Compares `flows` of coflow `key` with their checksums. `on_finished` runs later, from a timer.
