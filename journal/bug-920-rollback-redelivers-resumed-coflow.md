@@ -1,7 +1,9 @@
 # K920: A coflow that completes on both sides of a rollback to 0.3.0 is delivered again after its release
 
-Status: fixed
+Status: partly fixed
 Severity: wrong answer
+
+Remaining: The release is still undone if 0.4.0 or 0.5.0 made the first upgrade, or if the receiver is rolled back to a directory that stays shorter than the converted one
 
 **Found by** a reading of the code in the independent, model-run test of the store, and then shown on daemons.
 
@@ -21,3 +23,4 @@ wrote the fact. Both need old disks on several hosts, which is beyond the fault 
 
 **Tests.** `ConversionTest.ResumedCoflowThatALaterLogLacksMayHaveBeenReleased` fails without the fix. Script:
 `store/upgrade_redelivers_resumed_coflow`.
+`store/upgrade_redelivers_coflow_of_previous_release` is expected to fail.

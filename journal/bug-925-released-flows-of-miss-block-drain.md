@@ -1,7 +1,9 @@
 # K925: After a miss, releasing every flow by its id frees nothing
 
-Status: fixed
+Status: partly fixed
 Severity: other
+
+Remaining: A restart of the receiver forgets the releases of flows that had not arrived, so the storage stays until they are repeated or the retention ends
 
 **Found by** the independent, model-run test of stored coflows.
 
@@ -17,3 +19,4 @@ release without ids.
 
 **Tests.** `EndedCoflowTest.ReleaseOfEachFlowFreesAMissedCoflow` fails without the fix. Script:
 `history/released_flows_of_miss_block_drain`.
+`store/restart_forgets_release_of_missing_flow` is expected to fail.

@@ -1,7 +1,9 @@
 # K927: The loss of a disk during a lazy release is reported as lost data
 
-Status: fixed
+Status: partly fixed
 Severity: wrong answer
+
+Remaining: A release that the witnesses cannot write for 4 s still frees the copies, so the loss of the receiver's disk before its commit is reported as lost data
 
 **Found by** the independent, model-run test of stored coflows.
 
@@ -19,3 +21,4 @@ success takes a sync of the witnesses within 5 ms instead. The false report rema
 
 **Tests.** `QuorumTest.DiskLossDuringALazyReleaseIsNoDataLoss` fails without the fix. Script:
 `history/uncommitted_release_reported_as_data_loss`.
+`store/release_on_full_witness_reported_as_data_loss` is expected to fail.

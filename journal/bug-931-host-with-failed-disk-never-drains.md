@@ -1,7 +1,9 @@
 # K931: A host with a failed disk never drains, and keeps `lagging_witnesses` above 0
 
-Status: fixed
+Status: partly fixed
 Severity: other
+
+Remaining: A host with a failed disk still cannot finish a drain if it has an uncommitted success as a lead, or is one of the last two hosts
 
 **Found by** the independent, model-run test of operations as a lead, and then shown on daemons.
 
@@ -19,3 +21,4 @@ a host must be stopped and declared.
 So must one of the last two hosts, if a removed host has left facts with them.
 
 **Tests.** `QuorumTest.HostWithAFailedDiskDrains` fails without the fix. Script: `store/failed_disk_never_drains`.
+`store/failed_disk_of_lead_blocks_drain` is expected to fail.

@@ -11,12 +11,14 @@ import argparse
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from upgrade_support import HOSTS, Upgrades, require_condition, run_upgrade_scenario
 from operations.support import SetupError
 
 RECEIVER, ABSENT_HOST, SENDER = 0, 1, 2
+SETTINGS = 'retry_period = "2s"\ncopy_retention = "20s"'
 PRESENT_HOSTS = [host for host in HOSTS if host != ABSENT_HOST]
 
 
@@ -34,7 +36,9 @@ def send_flows(upgrades: Upgrades, specs: list[str], sender: int) -> dict[str, b
     return payloads
 
 
-def check_upgrade(cluster: Any, options: argparse.Namespace) -> str | None:
+def check_upgrade(
+    cluster: Any, options: argparse.Namespace, first_build: Path | None = None
+) -> str | None:
     upgrades = Upgrades(cluster, options)
     specs = []
     # 0.3.0 resumes only the coflows of which host 1 is no witness.
@@ -43,7 +47,7 @@ def check_upgrade(cluster: Any, options: argparse.Namespace) -> str | None:
         specs += [upgrades.open_coflow(first_id + index, RECEIVER, "60s") for index in range(2)]
     deadline = time.monotonic() + 60
     upgrades.create_backups(HOSTS)
-    upgrades.start_new_release()
+    upgrades.start_hosts(first_build or upgrades.new_build_directory, HOSTS)
     specs = list(send_flows(upgrades, specs, ABSENT_HOST))
     upgrades.restore_backups(HOSTS if options.control else PRESENT_HOSTS)
     upgrades.start_old_release(PRESENT_HOSTS)
@@ -59,4 +63,5 @@ def check_upgrade(cluster: Any, options: argparse.Namespace) -> str | None:
     return f"{errors.count(None)} released flows are delivered again" if None in errors else None
 
 
-run_upgrade_scenario(check_upgrade, __doc__, settings='retry_period = "2s"\ncopy_retention = "20s"')
+if __name__ == "__main__":
+    run_upgrade_scenario(check_upgrade, __doc__, settings=SETTINGS)
