@@ -133,8 +133,8 @@ MUTANTS = [
         [
             (
                 "core/retention/repairer.cc",
-                "uncopied_flows_.try_emplace(id); if (flow.holder",
-                "return; if (flow.holder",
+                "uncopied_flows_[id].is_local = flow.holder == services_.options.host;",
+                "return;",
             )
         ],
     ),
