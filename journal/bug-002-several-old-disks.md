@@ -29,6 +29,7 @@ That shortens the wrong answer, but cannot prevent it. It adopts only records of
 | Witnesses of a cluster of two or three are empty | Inside the fault model, one can have lost its disk while the other was never filled. |
 | A restored receiver has a replaced manifest, and the success has no digest (K917) | The lead of a short coflow records none, and a lead that adopts a success has lost it. |
 | Only senders still know the success (seed 217 at commit bc1f499) | A resuming lead polls no senders, and one whose `Send` has ended sends no Report. Polling the listed senders was not tried. |
+| A disk from after the backups returns, and the wall clock has not raised the epoch (K903) | Its watermark looks like that of a daemon that has replaced the owner, so it erases later facts. |
 | The only host with the commit is silent | It cannot be told from a lost one, for which nobody may wait. When it returns, its releases are adopted unless their records had expired. Its outcomes are not. |
 
 **The campaign's exemptions** were five whole checks. A violation is now exempt only if the simulated disks show that a loss took the last replica of

@@ -19,6 +19,8 @@ keeps the next epoch: its election may have missed the current witnesses, which 
 The epoch can still go backward if the wall clock is behind an earlier start's, or there was more than one election a second since that
 start, or in those excepted cases.
 
+Those cases need several restored disks, and are a part of K2.
+
 **Cost.** The facts that only the third witness has are overwritten, except for its releases. That already happened if no election lay
 between the backup and the restore.
 

@@ -17,3 +17,4 @@ from the same outcome as the reply's status. A list that opens the holding also 
 
 **Tests.** `ReadDuringRepairTest.SuccessDuringTheWaitLeavesNoFlowMissing` and `ReopenedHoldingReturnsEachFlowOnce`, which failed without the
 fix. Scripts: `history/waiting_read_reports_complete_without_flow`, `history/waiting_read_returns_flow_twice`.
+The first two versions of the first test did not reach the bug; the present one was run without the restart of the collection, and failed.

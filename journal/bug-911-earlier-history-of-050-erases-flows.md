@@ -19,7 +19,7 @@ restart before the merge, still erased the facts of 0.5.0.
 
 **Cost.** The catch-up after the upgrade writes all facts once. An owner that still runs 0.5.0 is not protected.
 
-**Tests.** In `operations`: `upgrade_trusts_earlier_witness_set`,
+**Tests.** In `operations`: `upgrade_trusts_earlier_witness_set`, `upgrade_after_rollback_erases_flows_of_050`,
 `upgrade_with_reused_id_trusts_old_backup`, `upgrade_of_host_that_missed_rollback_erases_flows`,
 `upgrade_after_rollback_trusts_earlier_directory`, `upgrade_deputy_trusts_directory_before_rollback` and
 `upgrade_restart_trusts_earlier_directory`. The simulator cannot start history 0.

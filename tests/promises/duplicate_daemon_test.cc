@@ -27,29 +27,34 @@ TEST_F(DuplicateDaemonTest, ResumedDaemonErasesNothingThatItsReplacementCommitte
 }
 
 TEST_F(DuplicateDaemonTest, ReportOfADaemonDoesNotCountAfterAnotherHasHadTheList) {
-  StoreCoflow();
-  Coflow coflow = Create(4, {.timeout = 60s, .flows = {{0, 0, sender}}});
-  Open(coflow);
-  DropFrames<ReportFrame>(INT_MAX,
-                          [](const auto& frame) { return frame.state.synced_flow_count > 0; });
-  const Log send = Send(coflow, coflow.flows[0], kFlowBytes);
-  cluster->RunFor(10s);
-  // The second daemon removes the absent flow from its manifest.
-  DropFrames<DataFrame>(INT_MAX);
-  GetHost(0).SwapMachine();
-  StartHosts({0});
-  cluster->RunFor(1s);
-  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {1, 2, 3});
-  GetHost(0).SwapMachine();
-  cluster->RunFor(3s);
-  GetHost(0).Kill();
-  cluster->GetFabric().HealPartitions();
-  GetHost(0).SwapMachine();
-  cluster->RunFor(5s);
-  cluster->GetFabric().SetFilter(nullptr);
-  Restart(0);
-  ASSERT_EQ(GetError(send), std::nullopt);
-  EXPECT_TRUE(IsReadable(coflow));
+  for (const bool restarts_lead : {false, true}) {
+    SCOPED_TRACE(restarts_lead);
+    StartCluster(6);
+    StoreCoflow();
+    Coflow coflow = Create(4, {.timeout = 60s, .flows = {{0, 0, sender}}});
+    Open(coflow);
+    DropFrames<ReportFrame>(INT_MAX,
+                            [](const auto& frame) { return frame.state.synced_flow_count > 0; });
+    const Log send = Send(coflow, coflow.flows[0], kFlowBytes);
+    cluster->RunFor(10s);
+    // The second daemon removes the absent flow from its manifest.
+    DropFrames<DataFrame>(INT_MAX);
+    GetHost(0).SwapMachine();
+    StartHosts({0});
+    cluster->RunFor(1s);
+    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {1, 2, 3});
+    GetHost(0).SwapMachine();
+    if (restarts_lead) Restart(4);
+    cluster->RunFor(3s);
+    GetHost(0).Kill();
+    cluster->GetFabric().HealPartitions();
+    GetHost(0).SwapMachine();
+    cluster->RunFor(5s);
+    cluster->GetFabric().SetFilter(nullptr);
+    Restart(0);
+    ASSERT_EQ(GetError(send), std::nullopt);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
 }
 
 TEST_F(DuplicateDaemonTest, DaemonThatWasPausedInItsCatchUpErasesNoManifest) {

@@ -170,7 +170,13 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   holding->expiry_timer.Stop();
   manifest.StartMonitoring();
   // After a restart, any attempt may replace an absent one.
-  if (is_first_list) manifest.RemoveAbsentFlows();
+  if (is_first_list) {
+    for (const ManifestFlow& flow : manifest.GetFlows()) {
+      if (flow.state == FlowState::kMissing || flow.state == FlowState::kLost)
+        holding->removed_flows.push_back({flow.attempt, {}, flow.holder, FlowState::kMissing});
+    }
+    manifest.RemoveAbsentFlows();
+  }
   SetCharge(*holding, manifest.GetTotalSize());
   NoteChange(key);
   return holding;
@@ -299,6 +305,22 @@ void Inventory::SetQuarantine(Holding& holding, Quarantine quarantine) {
   NoteChange(holding.key);
 }
 
+bool Inventory::RestoreAcceptedManifest(Holding& holding, uint64_t accepted_sum) {
+  if (accepted_sum == 0 || holding.state != HoldingState::kOpen) return false;
+  Manifest& manifest = *holding.manifest;
+  std::erase_if(holding.removed_flows, [&](const ManifestFlow& flow) {
+    return manifest.FindFlow(flow.attempt.flow_id) != nullptr;
+  });
+  ManifestDigest digest = manifest.GetDigest();
+  for (const ManifestFlow& flow : holding.removed_flows) digest.Add(flow.attempt);
+  if (digest.sum != accepted_sum) return false;
+  for (const ManifestFlow& flow : holding.removed_flows) manifest.AddFlow(flow);
+  SetCharge(holding, std::max(holding.charged_bytes, manifest.GetTotalSize()));
+  while (!SealHolding(holding)) {
+  }
+  return true;
+}
+
 void Inventory::CheckAcceptedManifest(CoflowKey key, uint64_t accepted_sum) {
   Holding* holding = accepted_sum == 0 ? nullptr : FindHolding(key);
   if (holding != nullptr && holding->was_sealed && holding->digest.sum != accepted_sum)
@@ -312,6 +334,7 @@ void Inventory::DeferRetention(Holding& holding, Time start_time) {
 
 void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetState(holding.state, state);
+  holding.removed_flows = std::vector<ManifestFlow>();
   if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
   SetFlowCharge(holding, state == HoldingState::kReleased ? 0 : holding.CountListedFlows());
   if (state == HoldingState::kReleased) {

@@ -86,6 +86,7 @@ struct Holding {
   ManifestDigest digest;            // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
+  std::vector<ManifestFlow> removed_flows;  // While it is open: those that were absent before.
   FlowStorage storage;
   // Listed, and not stored when the coflow ended. Absent if the manifest was sealed, or this host
   // lacked a part of the list.
@@ -156,6 +157,9 @@ class Inventory {
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
   void SetQuarantine(Holding& holding, Quarantine quarantine);
+  // Seals an open holding with its removed_flows, if that yields `accepted_sum`. A lead that has
+  // restarted can accept the manifest of a daemon that this one has replaced. Returns true if so.
+  bool RestoreAcceptedManifest(Holding& holding, uint64_t accepted_sum);
   // Quarantines a sealed holding whose digest differs from `accepted_sum`, unless that is 0.
   void CheckAcceptedManifest(CoflowKey key, uint64_t accepted_sum);
   // The retention of `holding` starts no earlier than `start_time`.

@@ -214,6 +214,11 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   receiver_.HandleStatus(peer, frame);
   sender_.MergeOutcome(frame.key, frame.outcome);
   Holding* holding = inventory_.FindHolding(frame.key);
+  if (holding != nullptr && inventory_.RestoreAcceptedManifest(*holding, frame.manifest_sum)) {
+    for (const ManifestFlow& flow : holding->manifest->GetFlows()) {
+      if (flow.state == FlowState::kMissing) repairer_.RecoverFlow(*holding, flow);
+    }
+  }
   const bool is_moved = frame.outcome.IsMoved(services_.options.host);
   if (is_moved) inventory_.MarkMoved(frame.key);
   if (!frame.needs_ack) return;

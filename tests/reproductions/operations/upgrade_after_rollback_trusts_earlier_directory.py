@@ -67,9 +67,8 @@ def check_restore(cluster, options) -> str | None:
         cluster.stop_host(host)
         cluster.get_path(host, "data").rename(cluster.get_path(host, "backup"))
     start_previous_release(cluster, options)
-    flows = store_flows(cluster, 100)
     restart_hosts_in_turn(cluster)
-    flows += store_flows(cluster, 200)
+    flows = store_flows(cluster, 100)
     time.sleep(5)
     wait_for_gauges(cluster)
 

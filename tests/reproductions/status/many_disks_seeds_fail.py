@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""K2: two seeds of the simulator's many-disks campaign have violations that are not exempt.
+"""K2: some seeds of the simulator's many-disks campaign have violations that are not exempt.
 
 With --control, the same seeds run with the standard faults.
 """
@@ -8,4 +8,4 @@ import sys
 
 from campaign_support import run_seeds
 
-sys.exit(run_seeds((75050073, 75120192), "many-disks", "standard", __doc__))
+sys.exit(run_seeds((71001062, 75050073, 75120192), "many-disks", "standard", __doc__))
