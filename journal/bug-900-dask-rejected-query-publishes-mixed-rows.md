@@ -17,12 +17,14 @@ checks those itself, after a marker has made the round trip behind its graphs. A
 directly is checked as if it contained their shuffle.
 
 **What failed.** The independent, model-run test of the first version found that it missed lists of futures, failed
-`timeout=0`, and let plain values overtake futures.
+`timeout=0`, and let plain values overtake futures. The second used Dask's `futures_of`, which missed other containers
+and failed for a sorted frame.
 
-**Cost.** One lookup for each published key. The first `put` or `set` after a graph of several keys waits
+**Cost.** A value for a queue or a variable is pickled once more. One lookup for each published key. The first `put` or `set` after a graph of several keys waits
 until the scheduler has read that graph.
 
 **Tests.** `test_rejected_query_is_not_published` and `test_rejected_query_is_not_shared`, which fail without the fix.
 Scripts: `connectors/dask_rejected_query_publishes_mixed_rows`, `connectors/dask_rejected_query_enqueues_mixed_rows`,
-`connectors/dask_rejected_query_enqueues_list`, `connectors/dask_import_changes_queue_put`.
+`connectors/dask_rejected_query_enqueues_list`, `connectors/dask_import_changes_queue_put`,
+`connectors/dask_rejected_query_enqueues_defaultdict`, `connectors/dask_import_fails_put_of_sorted_frame`.
 `test_task_on_the_futures_of_another_client_does_not_mix_runs` and `test_queue_accepts_a_future_with_a_timeout_of_zero` fail with the first version.

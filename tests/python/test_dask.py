@@ -975,7 +975,7 @@ def test_rejected_query_is_not_shared(dask_client, container_class):
         container = container_class("rows", other_client)
         share_future = container.put if container_class is distributed.Queue else container.set
         for future in other_client.compute(outputs):
-            for value in (future, [future]):
+            for value in (future, [future], types.SimpleNamespace(rows=future)):
                 with pytest.raises(coflow.DataLossError, match="earlier query"):
                     share_future(value)
             future.release()
@@ -1003,6 +1003,12 @@ def test_queue_accepts_a_future_with_a_timeout_of_zero(dask_client):
     for future in futures:
         queue.put(future, timeout=0)
     assert dask_client.gather(queue.get(batch=True)) == [1, 2]
+
+
+def test_queue_accepts_a_frame_whose_graph_needs_a_computation(dask_client):
+    queue = distributed.Queue()
+    queue.put(create_dask_frame().sort_values("row"))
+    assert queue.get().row.compute().tolist() == list(range(ROW_COUNT))
 
 
 def test_client_uses_a_dataset_after_dropping_its_rejected_query(dask_client):

@@ -6,13 +6,16 @@ whoever got that key would get rows of the wrong run. The functions here run on 
 
 import asyncio
 import concurrent.futures
+import contextlib
 import functools
+import io
 import uuid
 import weakref
 from collections.abc import Callable, Collection
 from typing import Any
 
-from distributed import Future, Queue, Variable, futures_of
+import cloudpickle
+from distributed import Future, Queue, Variable
 
 from coflow.dask._lineage import RejectedQueryError
 
@@ -50,12 +53,27 @@ async def _wait_for_rejections(client: Any) -> None:
     await asyncio.shield(asyncio.wrap_future(wait))
 
 
+def _list_futures(value: Any) -> list[Any]:
+    """Dask's `futures_of` skips most containers, and can compute to build a collection's graph."""
+    futures: list[Any] = []
+
+    class FutureRecorder(cloudpickle.Pickler):
+        def persistent_id(self, member: Any) -> None:
+            if isinstance(member, Future):
+                futures.append(member)
+
+    pickler = FutureRecorder(io.BytesIO(), protocol=5, buffer_callback=lambda buffer: False)
+    with contextlib.suppress(Exception):  # Dask has other serializers, and reports their errors.
+        pickler.dump(value)
+    return futures
+
+
 def _add_check(share_builtin: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(share_builtin)
     async def share_value(container: Any, value: Any, timeout: Any = None) -> None:
         # A value without a future waits too, so that it overtakes none.
         await _wait_for_rejections(container.client)
-        futures = futures_of(value)
+        futures = _list_futures(value)
         for client in {future.client for future in futures} - {container.client}:
             await _wait_for_rejections(client)
         for future in futures:
