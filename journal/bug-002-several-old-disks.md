@@ -42,6 +42,8 @@ but no host can tell them from a run inside the fault model:
 |---|---|---|
 | 71001062 | `P1/two-attempts`. All three disks of the cluster lose a success. The coflow then misses, and its partial result has an attempt that the success had rejected. | Power failed at the time of the two old disks, and the third host lost its disk. |
 | 75050073 | `P1/read-after-release`. Of three hosts, one gets an empty disk, and the receiver and the other witness get disks from before the release of one flow. | The same, with no release. |
+| 75470065, at cb24813c | `P1/incomplete`. All three disks lose a success before one receiver's job has read its flows. | Power failed before the success. |
+| 75460017, at cb24813c | `P2/conflict`. The lead, the new receiver of a move and their witnesses lose the move and the success. The old receiver's poll response names neither, a minute after the end. | Power failed before the move. |
 | 75120192 | `P1/read-after-release`. A lead loses all replicas of a running coflow, and starts a new history. A receiver releases that coflow, and the record expires. It then gets an old disk, which has the flow and the lead's first history, so the coflow resumes. | A wrong cluster file made the lead start a second history, and the receiver had not sealed its manifest. |
 
 **Cost.** After two witnesses have lost their disks, a lead that restarts before it has refilled them ends its running bulk coflows. A bulk coflow

@@ -1,7 +1,8 @@
 # K903: A host that missed the restore of a cluster erases the coflows that were completed since
 
-Status: fixed
+Status: partly fixed
 Severity: lost data
+Remaining: It still does if it was declared removed meanwhile and then returns with its disk, or if the wall clock has gone backward.
 
 **Found by** reading the code for K839, and then shown on real daemons.
 
@@ -27,3 +28,4 @@ between the backup and the restore.
 **Tests.** `operations/host_that_missed_restore_erases_flows`, from the independent, model-run test of the operator's tools, which found it too.
 Also `LostCommitTest.WitnessThatMissedARestoreErasesNoLaterCoflow` and `operations/unrestored_witness_erases_later_coflows`. Both
 failed without the fix.
+`operations/removed_unrestored_witness_erases_later_coflows` is expected to fail.

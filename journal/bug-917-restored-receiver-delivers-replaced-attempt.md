@@ -1,7 +1,8 @@
 # K917: A receiver that is restored with its witnesses delivers a replaced attempt as complete
 
-Status: fixed
+Status: partly fixed
 Severity: wrong answer
+Remaining: It still does if the lead has lost the success too and adopts it, or the coflow is short.
 
 **Found by** seed 74060046 of the simulator's `many-disks` campaign.
 
@@ -21,3 +22,4 @@ those cases.
 `LeadRecoveryTest.LongListSurvivesTheLossOfTheDiskAndIsErasedAfterTheSuccess` counts that fact.
 
 **Tests.** `RestoredLeadTest.RestoredReceiverDoesNotDeliverAReplacedAttemptAsComplete`, which failed without the fix. The seed passes.
+`operations/adopted_success_delivers_replaced_attempt` is expected to fail.

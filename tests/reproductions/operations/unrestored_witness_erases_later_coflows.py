@@ -13,7 +13,7 @@ HOSTS = range(4)
 RECEIVER, SENDER, LATE_HOST = 0, 1, 3
 
 
-def check_restore(cluster, options) -> str | None:
+def check_restore(cluster, options, declares_removal: bool = False) -> str | None:
     cluster.start_hosts(HOSTS)
     require_condition(cluster.wait_for_repair(), "the cluster did not become ready")
     cluster.store_coflow(1, RECEIVER, SENDER, RECEIVER)
@@ -31,9 +31,13 @@ def check_restore(cluster, options) -> str | None:
             cluster.erase_data_directory(host)
             cluster.get_path(host, "backup").rename(cluster.get_path(host, "data"))
     for host in range(LATE_HOST):
+        if declares_removal:
+            cluster.write_cluster_file(host, range(LATE_HOST), f"removed_host_ids = [{LATE_HOST}]")
         cluster.start_host(host)
     time.sleep(2)
     spec, payload = cluster.store_coflow(2, RECEIVER, SENDER, RECEIVER)
+    for host in range(LATE_HOST):
+        cluster.reload_host(host, HOSTS)
     cluster.start_host(LATE_HOST)
     time.sleep(3)
     first_failure = cluster.check_flow(RECEIVER, spec, payload)
@@ -42,4 +46,5 @@ def check_restore(cluster, options) -> str | None:
     return cluster.check_flow(RECEIVER, spec, payload) or first_failure
 
 
-run_scenario(check_restore, __doc__)
+if __name__ == "__main__":
+    run_scenario(check_restore, __doc__)
