@@ -17,3 +17,6 @@ serve if they prove intact.
 
 **Tests.** `DamagedCopyTest.RepairOfDetectedDamageResumesAfterRestarts` fails without the fix. Script:
 `store/restart_forgets_detected_damage`.
+
+**What failed.** The first fix applied the verdicts once, at the end of the recovery, so a running coflow whose list came later lost them. They now wait until
+the holding opens. `DamagedCopyTest.RepairInARunningCoflowResumesAfterARestart` fails without that, as does `store/restart_forgets_damage_in_running_coflow`.

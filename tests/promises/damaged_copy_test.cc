@@ -232,5 +232,24 @@ TEST_F(DamagedCopyTest, RepairOfDetectedDamageResumesAfterRestarts) {
   }
 }
 
+TEST_F(DamagedCopyTest, RepairInARunningCoflowResumesAfterARestart) {
+  Start({.host_count = 8});
+  CreateFlows(2, kBlobBytes);
+  Send(stored, stored.flows[0], flow_size);
+  cluster->RunFor(2s);
+  ASSERT_TRUE(GetHost(kReceiverHost).GetFileSystem().CorruptByte(FindBlobName(kReceiverHost), 0));
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return !HasFrame<DataFrame>(datagram) && !HasFrame<FlowListFrame>(datagram);
+  });
+  ASSERT_TRUE(
+      cluster->RunUntil([&] { return GetHost(kReceiverHost).GetMetrics().unrepaired_flows > 0; }));
+  cluster->RunFor(300ms);
+  Restart(kReceiverHost);
+  cluster->RunFor(2s);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_EQ(GetError(Send(stored, stored.flows[1], flow_size)), std::nullopt);
+  ExpectFlowsAfterDiskLoss(kHolderHost);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -47,6 +47,16 @@ void InventoryLoader::RestoreFlows(CoflowKey key, std::span<const FlowRecord> fl
   inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
 }
 
+std::vector<CopyId> InventoryLoader::TakeSuspectFlows(const Holding& holding) {
+  std::vector<CopyId> ids;
+  if (holding.state <= HoldingState::kSuspended) return ids;
+  for (auto id = suspect_flows_.lower_bound({holding.key});
+       id != suspect_flows_.end() && id->key == holding.key; id = suspect_flows_.erase(id)) {
+    ids.push_back(*id);
+  }
+  return ids;
+}
+
 void InventoryLoader::RemoveFlow(CoflowKey key, FlowId flow_id) {
   if (Holding* holding = inventory_.FindHolding(key)) {
     holding->manifest->RemoveFlow(flow_id);

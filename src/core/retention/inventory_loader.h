@@ -25,7 +25,9 @@ class InventoryLoader {
   // Drops the flows of recomputable coflows, whose syncs and releases were not recorded.
   void FinishReplay();
   // Those of FlowStorage::LogSuspect, and those that were being written again.
-  absl::btree_set<CopyId> TakeSuspectFlows() { return std::exchange(suspect_flows_, {}); }
+  // It returns none for a holding that is not yet loaded or is suspended, whose flows take no
+  // verdict.
+  std::vector<CopyId> TakeSuspectFlows(const Holding& holding);
 
   // Call once the facts have caught up.
   void StartRecovery(std::function<void()> on_recovered);

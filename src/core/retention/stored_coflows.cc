@@ -172,7 +172,6 @@ void StoredCoflows::LoadHoldings() {
     list_requests_.HandleRecovery();
     repairer_.Start();
     for (const CopyId& id : std::exchange(flows_without_blobs_, {})) scrubber_.MarkUnreadable(id);
-    for (const CopyId& id : loader_.TakeSuspectFlows()) scrubber_.MarkUnreadable(id);
     owner_check_.StartTimeout();
   });
 }
@@ -656,6 +655,7 @@ bool StoredCoflows::PropagateChanges() {
     if (Holding* holding = inventory_.FindHolding(key)) {
       if (CoflowView* view = follower_.FindView(key))
         view->MergeOutcome(holding->outcome.GetStatuses());
+      for (const CopyId& id : loader_.TakeSuspectFlows(*holding)) scrubber_.MarkUnreadable(id);
       receipts_.HandleChange(*holding);
       copy_receiver_.HandleChange(*holding);
       repairer_.HandleChange(*holding);
