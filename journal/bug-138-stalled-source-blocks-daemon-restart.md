@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-Remaining: A stalled FUSE source still blocks a restart of the daemon if its client is of 0.5.0 or has room for a copy neither on disk nor in memory
+Remaining: A stalled FUSE source still blocks a restart of the daemon if its client is of 0.5.0 or cannot create a temporary file of at least 256 MiB for it, on disk or in memory
 
 **Found by** the independent, model-run test of the clients.
 
@@ -16,7 +16,8 @@ it does with it. That rules out a mapping, and a helper process to which the dae
 **Fix.** The client copies a source on FUSE to an unlinked temporary file while it computes the checksum, and passes
 that file. Without space in the temporary directory, up to 512 MiB of such copies are in memory.
 
-**What remains.** A larger source without temporary space is passed as it is, because refusing it would break jobs that work with 0.5.0.
+**What remains.** A temporary file has at least 256 MiB. So even a small source needs an `RLIMIT_FSIZE` of that size, and 768 MiB free on the disk or in memory.
+A source that cannot be copied is passed as it is, because refusing it would break jobs that work with 0.5.0.
 
 **Cost.** Such a source is written to `$TMPDIR` or `/var/tmp` once more.
 

@@ -1,7 +1,8 @@
 # K950: In a burst, long gRPC statuses lost their details
 
-Status: fixed
+Status: partly fixed
 Severity: other
+Remaining: A long gRPC status is still truncated before the deadline if its bridge stores 96 MiB of later ones before it is fetched.
 
 **Found by** the independent, model-run test of the clients.
 
@@ -15,3 +16,4 @@ The manual lists the limit.
 **Cost.** A bridge can use that much memory with small statuses too.
 
 **Tests.** `test_many_long_statuses_wait_for_their_fetch` fails without the fix. Script: `connectors/grpc_status_lost_in_burst`.
+`connectors/grpc_large_statuses_lost_in_burst` shows what remains, and is expected to fail.

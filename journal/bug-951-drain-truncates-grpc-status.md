@@ -1,7 +1,8 @@
 # K951: A drain or a stop of the daemon lost the details of a running gRPC call's status
 
-Status: fixed
+Status: partly fixed
 Severity: other
+Remaining: At a stop of the shard's daemon, a long gRPC status is still truncated if its caller is suspended for over 1 s.
 
 **Found by** the independent, model-run test of the clients.
 
@@ -16,3 +17,4 @@ truncated, 19 s before the deadline (N5).
 truncated status. The node knows the bridge's two prefixes.
 
 **Tests.** `LongStatusTest.StopAcceptsAndAwaitsTheFetch` fails without the fix. Script: `connectors/grpc_status_lost_at_drain`.
+`connectors/grpc_paused_caller_loses_status_at_stop` shows what remains, and is expected to fail.

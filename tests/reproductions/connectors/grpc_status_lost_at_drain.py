@@ -5,14 +5,16 @@ A call with a timeout of 20 s fails after 1 s with 1,000 bytes of details. Meanw
 `coflow drain`, and in a second round its daemon gets SIGTERM. The control has neither.
 """
 
+import signal
 import subprocess
+import time
 
 import support
 
 DETAILS = b"d" * 1000
 
 
-def check_promise(arguments):
+def check_promise(arguments, pause_seconds=0):
     cluster = support.Cluster(arguments)
     deployment = support.GrpcDeployment(cluster)
     deployment.start_aggregator_bridge(0)
@@ -32,6 +34,10 @@ def check_promise(arguments):
         support.wait_until(marker_path.exists, 10)
         if not arguments.control:
             trigger()
+        if pause_seconds:
+            deployment.bridges[0].send_signal(signal.SIGSTOP)
+            time.sleep(pause_seconds)
+            deployment.bridges[0].send_signal(signal.SIGCONT)
         (result,), _ = support.read_gather(stream)
         if result.error.code != request["code"]:
             raise RuntimeError(f"unexpected result: {result}")

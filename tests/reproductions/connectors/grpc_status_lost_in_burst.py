@@ -12,6 +12,7 @@ import support
 
 DETAILS = b"d" * 300
 SHARD_COUNT = 2000
+PAUSE_SECONDS = 4
 
 
 def check_promise(arguments):
@@ -27,7 +28,7 @@ def check_promise(arguments):
     support.wait_until(marker_path.exists, 10)
     if not arguments.control:
         deployment.bridges[0].send_signal(signal.SIGSTOP)
-        time.sleep(4)
+        time.sleep(PAUSE_SECONDS)
         deployment.bridges[0].send_signal(signal.SIGCONT)
     results, _ = support.read_gather(stream)
     if [result.error.code for result in results] != [request["code"]] * SHARD_COUNT:
