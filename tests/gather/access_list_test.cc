@@ -99,6 +99,14 @@ TEST_F(AccessListRenewalTest, RenewalDoesNotOverrideAListOfUnknownAge) {
   EXPECT_EQ(CallService(), std::nullopt);
 }
 
+TEST_F(AccessListRenewalTest, LastRenewalWithoutATimeDoesNotOverrideAnEarlierOne) {
+  RegisterWithoutTime(1000, /*allow_all_users=*/false);
+  RegisterWithoutTime(1001, /*allow_all_users=*/true);
+  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
+  host_.GetNode().HandleDisconnect(1000);
+  EXPECT_EQ(CallService(), std::nullopt);
+}
+
 TEST_F(AccessListRenewalTest, FirstRegistrationsKeepTheirOrderJustAfterTheStart) {
   Register(1000, host_.GetLocalTime(), {kTestService, {.allow_all_users = true}});
   RegisterWithoutTime(1001, /*allow_all_users=*/false);

@@ -96,8 +96,7 @@ Result<Service*> ServiceTable::Authorize(ServiceNameView name, uint32_t caller_u
                      "host {} has not reconnected",
                      caller_uid, name.second, name.first, host);
   }
-  if (const AccessList* unordered = found->second.pool.FindUnorderedAccessList();
-      unordered != nullptr && unordered->Allows(caller_uid) != list->Allows(caller_uid)) {
+  if (found->second.pool.HasConflictingAccessList(caller_uid, list->Allows(caller_uid))) {
     return MakeError(ErrorCode::kUnavailable,
                      "the processes of service {:?} of uid {} on host {} disagree on uid {}, and "
                      "one has the library of 0.5.0; restart the newest",

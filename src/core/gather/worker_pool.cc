@@ -111,14 +111,16 @@ const AccessList* WorkerPool::FindAwaitedAccessList() const {
   return awaited_list_ && services_.now < awaited_list_->expiry ? &*awaited_list_ : nullptr;
 }
 
-const AccessList* WorkerPool::FindUnorderedAccessList() const {
+bool WorkerPool::HasConflictingAccessList(uint32_t uid, bool is_allowed) const {
   for (auto entry = registrations_.rbegin(); entry != registrations_.rend(); ++entry) {
     if (entry->is_retired) continue;
     if (entry->access_list.registration_time >= services_.node_start_time) break;
-    if (entry->access_list.registration_time == kUnknownRegistrationTime)
-      return &entry->access_list;
+    if (entry->access_list.registration_time == kUnknownRegistrationTime &&
+        entry->access_list.Allows(uid) != is_allowed) {
+      return true;
+    }
   }
-  return nullptr;
+  return false;
 }
 
 uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {

@@ -50,8 +50,9 @@ class WorkerPool {
   // Of a still newer registration that the node had before its restart, and that may yet be
   // renewed.
   [[nodiscard]] const AccessList* FindAwaitedAccessList() const;
-  // Of a registration by a library of 0.5.0 that may be newer than that of FindAccessList.
-  [[nodiscard]] const AccessList* FindUnorderedAccessList() const;
+  // Whether a registration by a library of 0.5.0 that may be the newest has another answer for
+  // `uid`.
+  [[nodiscard]] bool HasConflictingAccessList(uint32_t uid, bool is_allowed) const;
   // Not counting retired registrations.
   [[nodiscard]] uint32_t GetWorkerCount() const { return worker_count_; }
   [[nodiscard]] Duration GetMeanHandlerTime() const { return mean_handler_time_; }

@@ -1,0 +1,16 @@
+# K959: A restart restored the older access list if both processes had the library of 0.5.0
+
+Status: fixed
+Severity: wrong answer
+
+**Found by** the independent, model-run test of the fixes to the clients.
+
+**Symptom.** A denied user got replies whenever the older process reconnected last (Q11, Q16).
+
+**Cause.** The fix of K954 compared the list in force only with the last one of unknown age, which was the same list.
+
+**Fix.** It compares it with each of them.
+
+**Cost.** As for K954, also between two such processes; see what remains of K946.
+
+**Tests.** `AccessListRenewalTest.LastRenewalWithoutATimeDoesNotOverrideAnEarlierOne` fails without the fix. Script: `clients/upgrade_reorders_two_old_access_lists`.
