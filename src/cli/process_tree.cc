@@ -13,13 +13,13 @@ namespace coflow {
 namespace {
 
 // Returns -1 if the process has exited, or its parent is outside this pid namespace.
-pid_t ReadParentSessionId(const std::filesystem::path& process_directory) {
+pid_t ReadParentId(const std::filesystem::path& process_directory) {
   constexpr std::string_view kPrefix = "PPid:";
   std::ifstream status(process_directory / "status");
   for (std::string line; std::getline(status, line);) {
     pid_t id = 0;
     if (line.starts_with(kPrefix) && absl::SimpleAtoi(line.substr(kPrefix.size()), &id))
-      return id > 0 ? getsid(id) : -1;
+      return id > 0 ? id : -1;
   }
   return -1;
 }
@@ -58,6 +58,9 @@ void ProcessTreeKiller::KillPrograms(std::vector<Program> programs) {
     session_ids.insert(program.leader_id);
     output_names.insert(fmt::format("pipe:[{}]", program.output_inode));
   }
+  // A member other than the leader has a program's stdout. The session can be that of a server
+  // which was passed the descriptor, so only that member's descendants are killed with it.
+  absl::flat_hash_set<pid_t> partial_session_ids;
   absl::flat_hash_set<pid_t> stopped_ids;
   for (bool has_new_process = true; std::exchange(has_new_process, false);) {
     std::error_code error;
@@ -69,10 +72,13 @@ void ProcessTreeKiller::KillPrograms(std::vector<Program> programs) {
       if (!session_ids.contains(session_id)) {
         const bool is_leader = session_id == id;
         if (!output_names.contains(ReadOutputName(*entry)) &&
-            !(is_leader && session_ids.contains(ReadParentSessionId(*entry)))) {
+            !(is_leader && session_ids.contains(getsid(ReadParentId(*entry)))) &&
+            !(partial_session_ids.contains(session_id) &&
+              stopped_ids.contains(ReadParentId(*entry)))) {
           continue;
         }
-        if (is_leader) has_new_process |= session_ids.insert(id).second;
+        has_new_process |=
+            (is_leader ? session_ids : partial_session_ids).insert(session_id).second;
       }
       if (stopped_ids.insert(id).second) has_new_process |= kill(id, SIGSTOP) == 0;
     }

@@ -276,8 +276,15 @@ def test_serve_with_ignored_sigchld(lead, start_serve):
         "setsid --wait timeout 200 {} > /dev/null;",
         "setsid {} &",
         """setsid sh -c '"$@" &' - {};""",
+        """setsid sh -c '("$@" | cat; :) &' - {};""",
     ],
-    ids=["same_session", "new_session", "orphan_in_new_session", "session_without_leader"],
+    ids=[
+        "same_session",
+        "new_session",
+        "orphan_in_new_session",
+        "session_without_leader",
+        "child_of_orphan",
+    ],
 )
 def test_serve_kills_a_child_in_another_process_group(
     lead, start_serve, cluster_directory, template
