@@ -11,6 +11,7 @@ Severity: wrong answer
 
 **Fix.** It compares it with each of them.
 
-**Cost.** As for K954, also between two such processes; see what remains of K946.
+**Cost.** As for K954, also between two such processes that first register within 1 s of the daemon's start. The script's setup therefore waits
+for that second; see what remains of K946.
 
 **Tests.** `AccessListRenewalTest.LastRenewalWithoutATimeDoesNotOverrideAnEarlierOne` fails without the fix. Script: `clients/upgrade_reorders_two_old_access_lists`.
