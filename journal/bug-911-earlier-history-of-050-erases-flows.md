@@ -1,7 +1,8 @@
 # K911: A directory from an earlier life of a host under 0.5.0 erases its later flows
 
-Status: fixed
+Status: partly fixed
 Severity: lost data
+Remaining: The facts that 0.5.0 wrote stay exposed until a start at which they take at most 32 MiB and an eighth of the free space.
 
 **Found by** the independent, model-run test of the operator's tools.
 
@@ -23,3 +24,4 @@ restart before the merge, still erased the facts of 0.5.0.
 `upgrade_with_reused_id_trusts_old_backup`, `upgrade_of_host_that_missed_rollback_erases_flows`,
 `upgrade_after_rollback_trusts_earlier_directory`, `upgrade_deputy_trusts_directory_before_rollback` and
 `upgrade_restart_trusts_earlier_directory`. The simulator cannot start history 0.
+Without that limit, the rewrite filled nearly full disks (`store/upgrade_fills_disks_with_rewritten_facts`). No script shows the remaining loss.

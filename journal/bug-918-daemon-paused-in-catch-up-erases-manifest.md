@@ -14,8 +14,9 @@ fencing began only after the merge.
 **Fix.** A receiver accepts the list of a coflow that is not recomputable only after its election, and the fencing starts with that claim.
 Any replacement then has a higher epoch.
 
-**Cost.** A restarted receiver takes no bytes before its election, and requests the list again within a sixteenth of the timeout, at most
-100 ms. While it cannot be elected, it has no partial results either.
+**Cost.** A restarted receiver takes no bytes before its election, and requests the lists then. While it cannot be elected, it has no partial results either.
 
 **Tests.** `DuplicateDaemonTest.DaemonThatWasPausedInItsCatchUpErasesNoManifest`, which failed without the fix, and
 `operations/host_paused_in_catch_up_erases_flows`.
+The first version requested each list every 100 ms until the election; see `DuplicateDaemonTest.ReceiverRequestsNoListBeforeItsElection` and
+`store/unelected_receiver_polls_flow_lists`.

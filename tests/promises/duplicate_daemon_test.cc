@@ -83,5 +83,25 @@ TEST_F(DuplicateDaemonTest, DaemonThatWasPausedInItsCatchUpErasesNoManifest) {
   }
 }
 
+TEST_F(DuplicateDaemonTest, ReceiverRequestsNoListBeforeItsElection) {
+  Coflow coflow = Create(4, {.timeout = 600s, .flows = {{0, 0, sender}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  for (const HostId host : {1, 2}) GetHost(host).Kill();
+  int list_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    list_count += HasFrame<FlowListFrame>(datagram);
+    return true;
+  });
+  Restart(0);
+  const Log send = Send(coflow, coflow.flows[0], kFlowBytes);
+  cluster->RunFor(20s);
+  EXPECT_LE(list_count, 2);
+  cluster->GetFabric().SetFilter(nullptr);
+  StartHosts({1, 2});
+  ASSERT_TRUE(cluster->RunUntilFinished(*send, 5s));
+  EXPECT_EQ(GetError(send), std::nullopt);
+}
+
 }  // namespace
 }  // namespace coflow

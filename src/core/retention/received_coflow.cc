@@ -52,9 +52,21 @@ void ReceivedCoflow::RequestList(const CoflowSpec& spec) {
       view_->host_state.failure == MissReason::kRefused) {
     return;
   }
-  view_->host_state.list_index = flows_.size();
+  if (AwaitsElection()) {
+    if (std::exchange(is_list_request_deferred_, true)) return;
+  } else {
+    view_->host_state.list_index = flows_.size();
+  }
   view_->QueryLead();
   HandleChange();
+}
+
+bool ReceivedCoflow::AwaitsElection() const {
+  return !holding_ && !view_->spec.recomputable && !layers_.facts.CanDetectReplacement();
+}
+
+void ReceivedCoflow::HandleElection() {
+  if (std::exchange(is_list_request_deferred_, false)) RequestList(view_->spec);
 }
 
 void ReceivedCoflow::AwaitLongerList() {
@@ -89,8 +101,7 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
   // flows.
   Inventory& inventory = layers_.inventory;
   if (frame.incarnation != static_cast<uint32_t>(services_.options.boot_id) ||
-      frame.first_index > flows_.size() ||
-      (!holding_ && !frame.spec.recomputable && !layers_.facts.CanDetectReplacement()) ||
+      frame.first_index > flows_.size() || AwaitsElection() ||
       ((frame.outcome.HasEnded() || frame.time_left <= 0s) && !inventory.IsKnown(GetKey()))) {
     return RequestList(frame.spec);
   }

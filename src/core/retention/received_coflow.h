@@ -72,6 +72,7 @@ class ReceivedCoflow final : public InboundGroup {
 
   // For a coflow of which the log has flows.
   void RequestList(const CoflowSpec& spec);
+  void HandleElection();
   void HandleList(const FlowListFrame& frame);
   void HandleOffer(HostId peer, const OfferFrame& frame);
   // Call when a pending release has been made or withdrawn.
@@ -116,6 +117,7 @@ class ReceivedCoflow final : public InboundGroup {
     std::unique_ptr<Sink> sink;
   };
 
+  [[nodiscard]] bool AwaitsElection() const;
   [[nodiscard]] bool IsStoring() const {
     return state_ < ReceiveState::kClosing && holding_ && holding_->state == HoldingState::kOpen;
   }
@@ -183,6 +185,7 @@ class ReceivedCoflow final : public InboundGroup {
   uint32_t listed_count_ = 0;
   uint32_t expected_count_ = 0;  // In state kExpected.
   bool is_sent_by_lead_ = false;
+  bool is_list_request_deferred_ = false;  // Until HandleElection.
   WaitingOffers waiting_offers_;
   std::shared_ptr<ReceivedCoflow*> sync_token_;  // Only the latest sync callback refers to it.
 

@@ -170,6 +170,10 @@ void Receiver::RetryOffers() {
   }
 }
 
+void Receiver::HandleElection() {
+  for (auto& [key, coflow] : coflows_) coflow.HandleElection();
+}
+
 void Receiver::HandleRecovery() {
   for (const auto& [key, coflow] : coflows_) layers_.inventory.NoteChange(key);
 }

@@ -27,6 +27,7 @@ class Receiver {
   void HandleChange(CoflowKey key);
   // Call once the inventory is recovered.
   void HandleRecovery();
+  void HandleElection();
   // Call after each Poll of the ingress port.
   void HandlePortEvents();
 

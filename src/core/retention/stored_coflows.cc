@@ -30,7 +30,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
            .has_no_flows =
                [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
            .on_clock_change = [this] { lead_.HandleClockChange(); },
-           .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); }}),
+           .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); },
+           .on_first_epoch = [this] { receiver_.HandleElection(); }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder(),

@@ -35,6 +35,7 @@ void FactLog::Start() {
 
 void FactLog::HandleHistoryChange() {
   SetState(state_, CatchUpState::kMerging);
+  has_reported_epoch_ = false;
   differing_ids_.clear();
   rewrites_.clear();
   uncommitted_changes_.clear();
@@ -197,6 +198,7 @@ void FactLog::HedgeCommit() {
 void FactLog::AdvanceCommit() {
   if (group_.GetEpoch() == 0) return;
   for (const auto& call : std::exchange(deferred_calls_, {})) call();
+  if (!std::exchange(has_reported_epoch_, true)) callbacks_.on_first_epoch();
 
   if (const uint64_t sequence = group_.GetQuorumSequence(last_sequence_);
       sequence >= barrier_sequence_) {
@@ -296,9 +298,20 @@ void FactLog::MarkLegacyFactsForRewrite() {
   if (GetHistoryId(group_.GetEpoch()) != 0 || group_.GetEpoch() < kMinClockEpoch ||
       log_.GetStore().GetWriteError())
     return;
+  // The witnesses' free space is unknown, and each of them also rewrites the facts of three other
+  // hosts. All that must fit in a disk like this one, and in the headroom of a large one.
+  constexpr uint64_t kRecordOverheadBytes = 64;
+  constexpr uint64_t kSpaceMultiple = 2 * (kWitnessCount + 1);
+  constexpr uint64_t kMaxRewriteBytes = 32 << 20;
+  std::vector<FactId> ids;
+  uint64_t byte_count = 0;
   for (const auto& [id, entry] : table_.GetFacts()) {
-    if (entry.version.epoch < kMinClockEpoch) differing_ids_.insert(id);
+    if (entry.version.epoch >= kMinClockEpoch) continue;
+    ids.push_back(id);
+    byte_count += entry.value->GetSize() + kRecordOverheadBytes;
   }
+  if (byte_count <= kMaxRewriteBytes && log_.GetStore().HasRepairSpace(kSpaceMultiple * byte_count))
+    differing_ids_.insert(ids.begin(), ids.end());
 }
 
 void FactLog::AdvanceCatchUp() {

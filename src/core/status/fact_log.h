@@ -35,6 +35,7 @@ class FactLog final : private WitnessGroup::Delegate {
     std::function<void()> on_clock_change;
     // Gets each differing fact of a replica that is compared after the merge.
     std::function<void(const FactChange&)> on_unmerged_fact;
+    std::function<void()> on_first_epoch;  // Of this incarnation in each history.
   };
 
   FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -167,6 +168,7 @@ class FactLog final : private WitnessGroup::Delegate {
   std::vector<HostId> empty_witnesses_;     // At the end of the merge.
   std::vector<HostId> unfilled_witnesses_;  // At the last CheckClocks.
   bool is_draining_ = false;
+  bool has_reported_epoch_ = false;  // See Callbacks::on_first_epoch.
   uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;
   LogSequence rewritten_log_sequence_ = 0;
