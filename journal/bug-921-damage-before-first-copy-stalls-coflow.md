@@ -1,7 +1,9 @@
 # K921: A flow that is damaged before its first copy stalls its coflow until the deadline
 
-Status: fixed
+Status: partly fixed
 Severity: other
+
+Remaining: In a cluster of one host, a coflow still misses if its last flow arrives just after damage to an earlier one
 
 **Found by** a reading of the code in the independent, model-run test of the store, and then shown on daemons.
 
@@ -18,3 +20,6 @@ depends on an open manifest.
 
 **Tests.** `DamagedCopyTest.FlowThatIsDamagedBeforeItsFirstCopyIsSentAgain` fails without the fix. Script:
 `store/damaged_local_flow_stalls_coflow`.
+
+**What failed.** `store/only_host_seals_damaged_flow` is expected to fail. Sealing no manifest with a missing flow fixes that case in the simulator. It was not kept,
+because `DamagedCopyTest.SingleHostCompletesACoflowOnlyWithAllItsBlobs` requires such a coflow to wait, and would have to be replaced.

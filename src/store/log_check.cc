@@ -39,7 +39,9 @@ Result<> Log::FrameCursor::VerifySlice(FileSystem& file_system, HostId host_id) 
     const auto frame = ReadFrame(**file, *salt, offset, end);
     COFLOW_STORE_TRY(frame);
     const std::optional<InputFrame>& input = *frame;
-    if (!input) return MakeCorruptionError(file_system.GetPath(name), offset, "invalid frame");
+    if (!input)
+      return MakeCorruptionError(file_system.GetPath(name), offset,
+                                 "invalid frame, so first read the flows that no other host has");
     offset += input->header.GetFrameSize();
   } while (offset < end && std::chrono::steady_clock::now() < stop_time);
   return {};
