@@ -161,6 +161,17 @@ TEST_F(SheddingTest, LeadsWithFewGathersShareOneController) {
   EXPECT_GT(load.complete_count, 0.7 * 2 * kCapacity);
 }
 
+TEST_F(SheddingTest, NewLeadsShedAtAQueueThatAnotherServiceHasLeft) {
+  Start(/*host_count=*/204);
+  Load& burst = AddLoad({.service = "report", .timeout = 20s});
+  for (int count = 0; count < 200; ++count) StartGather(burst);
+  cluster->RunFor(50ms);
+  Load& load = AddLoad({.rate = 2 * kCapacity, .leads = {}});
+  for (HostId host = 4; host < 204; ++host) load.leads.push_back(host);
+  Run(6s, 4s);
+  EXPECT_GT(load.complete_count, 0.5 * 4 * kCapacity);
+}
+
 TEST_F(SheddingTest, SlowHostDoesNotShedTheGathersThatAvoidIt) {
   Start();
   service_times[4] = 5 * kServiceTime;
@@ -195,42 +206,6 @@ TEST_F(SheddingTest, ShortTimeoutsDoNotShedAServiceWithLongOnes) {
   Run(0s, 3s);
   EXPECT_GT(search.shed_count, 0);
   EXPECT_EQ(report.shed_count, 0);
-}
-
-TEST_F(SheddingTest, InfeasibleTimeoutsDoNotShedFeasibleOnes) {
-  Start();
-  for (const HostId host : {1, 2, 3}) service_times[host] = 1us;
-  draw_unqueued_time = [] { return 30ms; };
-  Load& infeasible = AddLoad({.rate = 200, .timeout = 20ms});
-  Load& feasible = AddLoad({.rate = 40, .leads = {0, 4}, .timeout = 100ms});
-  Run(0s, 3s);
-  EXPECT_EQ(feasible.complete_count, feasible.offered_count);
-  EXPECT_GT(infeasible.shed_count, infeasible.offered_count / 2);
-  draw_unqueued_time = [] { return 1ms; };
-  Run(2s, 1s);
-  EXPECT_EQ(infeasible.complete_count, infeasible.offered_count);
-}
-
-TEST_F(SheddingTest, TimeoutThatHasBecomeInfeasibleStopsSheddingOtherLeads) {
-  Start();
-  for (const HostId host : {1, 2, 3}) service_times[host] = 1us;
-  AddLoad({.rate = 200, .timeout = 20ms});
-  Load& feasible = AddLoad({.rate = 20, .leads = {4}, .timeout = 300ms});
-  Run(0s, 1s);
-  draw_unqueued_time = [] { return 30ms; };
-  Run(6s, 3s);
-  EXPECT_EQ(feasible.complete_count, feasible.offered_count);
-}
-
-TEST_F(SheddingTest, NewLeadShedsAtAQueueThatAnotherHasLeft) {
-  Start();
-  service_times[1] = service_times[2] = 1us;
-  Load& burst = AddLoad({.leads = {4}, .service = "report", .timeout = 2s});
-  for (int count = 0; count < 200; ++count) StartGather(burst);
-  cluster->RunFor(10ms);
-  Load& load = AddLoad({.rate = 2 * kCapacity});
-  Run(6s, 2s);
-  EXPECT_GT(load.complete_count, 0.85 * 2 * kCapacity);
 }
 
 TEST_F(SheddingTest, DelayThatSheddingCannotShortenIsToleratedAfterAWhile) {

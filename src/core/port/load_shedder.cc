@@ -62,12 +62,9 @@ std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
   if (query.service == kStoredService) CheckStall(id, service, query);
   if (query.age < Scale(query.timeout, kOverloadTuning.max_counted_age))
     query.token = service.token;
-  double threshold = ComputeLeadThreshold(id, service, query.load);
-  if (service.IsUnproven(query) && query.timeout <= service.max_expired_timeout) {
-    threshold = std::min(threshold,
-                         service.unproven_controller.ComputeThreshold(services_.now, query.load));
+  if (query.rank.value / kRankScale <= ComputeLeadThreshold(id, service, query.load)) {
+    return std::nullopt;
   }
-  if (query.rank.value / kRankScale <= threshold) return std::nullopt;
   return MakeCause(services_.options.host, PortSide::kIngress);
 }
 
@@ -166,34 +163,8 @@ void LoadShedder::RecordDelays(const Query& query, std::optional<Duration> lead_
                                std::span<const HostDelay> delays) {
   Service* service = EndQuery(query);
   if (service == nullptr) return;
-  if (service->IsUnproven(query)) {
-    if (!service->unproven_controller.IsActive(services_.now)) service->max_expired_timeout = {};
-    service->max_expired_timeout = std::max(service->max_expired_timeout, query.timeout);
-    return service->unproven_controller.AddSample(
-        services_.now, {kExpiredDelay, query.timeout, query.rank.upper_bound / kRankScale},
-        query.load);
-  }
   service->demoted_share -= service->demoted_share / kOverloadTuning.demoted_count_window;
   AddSamples(query, *service, lead_delay, delays);
-}
-
-void LoadShedder::UpdateMinGatherDelay(Service& service, const Query& query, Duration delay) const {
-  if (delay == kExpiredDelay) {
-    service.expiry_duration +=
-        std::min(services_.now - service.end_time, kOverloadTuning.min_lifetime);
-    if (service.expiry_duration > kOverloadTuning.max_expiry_duration &&
-        !service.IsUnproven(query)) {
-      service.min_gather_delay = query.timeout;
-      service.unproven_controller = service.controller;
-    }
-    return;
-  }
-  service.expiry_duration = {};
-  const Duration elapsed = services_.now - std::exchange(service.gather_delay_time, services_.now);
-  Duration& min_delay = service.min_gather_delay;
-  min_delay = std::min(min_delay, delay);
-  min_delay +=
-      Scale(delay - min_delay, 1.0 * elapsed / (elapsed + kOverloadTuning.min_delay_rise_time));
 }
 
 // No single other host decides the lead's sample, unless the service has no second one. So a gather
@@ -203,7 +174,6 @@ void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDel
   if (found == led_services_.end()) return;
   auto& [last, previous] = found->second.host_delays;
   const HostDelay& slowest = *std::ranges::max_element(delays, {}, &HostDelay::delay);
-  UpdateMinGatherDelay(found->second, query, slowest.delay);
   std::optional<HostDelay> second;
   for (const HostDelay& delay : delays) {
     const bool is_other_host = delay.host != slowest.host || delay.host == services_.options.host;
@@ -218,7 +188,7 @@ void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDel
 
 void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
   Service* service = EndQuery(query);
-  if (service == nullptr || service->IsUnproven(query)) return;
+  if (service == nullptr) return;
   service->demoted_share += (1 - service->demoted_share) / kOverloadTuning.demoted_count_window;
   const bool is_same_host = std::exchange(service->demoting_host, demoting_host) == demoting_host &&
                             demoting_host != services_.options.host;

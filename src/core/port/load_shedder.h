@@ -90,18 +90,7 @@ class LoadShedder {
              kOverloadTuning.demoted_count_window / 2;
     }
 
-    // A gather with such a timeout can miss without any queue, so its miss shows no overload.
-    [[nodiscard]] bool IsUnproven(const Query& query) const {
-      return query.service != kStoredService && query.timeout <= min_gather_delay;
-    }
-
     OverloadController controller;
-    // Gets the expiries of those gathers, and sheds only them. No other host learns of it.
-    OverloadController unproven_controller;
-    Duration max_expired_timeout{};             // It sheds no gather with a longer timeout.
-    Duration min_gather_delay = kExpiredDelay;  // Of the recent ones for which no host was late.
-    Time gather_delay_time;
-    Duration expiry_duration{};  // For how long every gather has expired since then.
     std::shared_ptr<const void> token = std::make_shared<char>();
     std::shared_ptr<const void> planned_token = std::make_shared<char>();
     double max_rank_bound = std::numeric_limits<double>::lowest();  // Shed queries count too.
@@ -123,7 +112,6 @@ class LoadShedder {
                                                                const Service& service) const;
   [[nodiscard]] double ComputeLeadThreshold(ServiceId id, const Service& service,
                                             const LeadLoad& load) const;
-  void UpdateMinGatherDelay(Service& service, const Query& query, Duration delay) const;
   // Returns null if `query`, which has ended, gives no sample.
   Service* EndQuery(const Query& query);
   void AddSamples(const Query& query, Service& service, std::optional<Duration> lead_delay,

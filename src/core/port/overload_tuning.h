@@ -73,10 +73,6 @@ struct OverloadTuning {
   double min_active_queueing = 0.05;
   // A lead whose last sample is older than this uses the controller that all leads share.
   double max_own_sample_age = 0.5;
-  // The least delay of a service's gathers rises halfway to a larger one in this time.
-  Duration min_delay_rise_time = 1s;
-  // If shedding has let no gather finish in this time, the handlers have probably become too slow.
-  Duration max_expiry_duration = 3s;
   // The highest recent rank falls by 1 in this time.
   Duration rank_decay_time = 3s;
 };
