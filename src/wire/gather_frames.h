@@ -227,12 +227,14 @@ struct GatherStatusFrame {
   Status status = Status::kDemoted;
   TargetList targets;
   HandlerCost cost;
-  Time issue_time;  // On the lead's clock.
+  Time issue_time;                // On the lead's clock.
+  bool is_caller_paused = false;  // The lead grants nothing until its caller reads again.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(gather, status, cost, issue_time);
     SerializeTargets(codec, targets);
+    if (Codec::kIsDecoder || is_caller_paused) SerializeTrailingFields(codec, is_caller_paused);
     codec.Require(status <= Status::kDemoted || status == Status::kMissed);
   }
 };

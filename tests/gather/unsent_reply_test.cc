@@ -63,6 +63,16 @@ TEST_F(UnsentReplyTest, IsFreedAfterARestartOfItsLead) {
   EXPECT_EQ(cluster->GetHost(kShardHost).GetMetrics().cached_reply_bytes, 0);
 }
 
+TEST_F(UnsentReplyTest, MakesRoomWhileItsCallerIsPaused) {
+  SimulatedHost& lead = cluster->GetHost(0);
+  lead.GetNode().SetClientSlow(0, true);
+  cluster->RunFor(2s);
+  ExpectComplete(LaunchAtShard(kOtherLead));
+  lead.GetNode().SetClientSlow(0, false);
+  lead.Wake();
+  ExpectComplete(*first);
+}
+
 TEST_F(UnsentReplyTest, MakesRoomInAOneWayPartition) {
   cluster->RunFor(250ms);
   DropDatagrams(kShardHost, 0);

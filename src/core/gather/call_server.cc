@@ -324,7 +324,7 @@ void CallServer::CheckUnsentReplies() {
     reply_checks_.pop_front();
     const auto found = calls_.find(check.key);
     if (found == calls_.end()) continue;
-    const Call& call = found->second;
+    Call& call = found->second;
     if (call.call_id != check.call_id || !IsUnfinished(call)) continue;
     lead_prober_.ProbeLead(call.spec.lead);
     // A lead that does not need the reply responds with a cancellation.
@@ -334,7 +334,8 @@ void CallServer::CheckUnsentReplies() {
   }
 }
 
-void CallServer::ReportQueuedReply(const Call& call) {
+void CallServer::ReportQueuedReply(Call& call) {
+  call.is_caller_paused = false;
   const auto [key, shard_index] = call.key;
   CallProgressFrame frame{key, shard_index, CallProgress::kQueued};
   frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
@@ -375,7 +376,7 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
     if (!IsUnfinished(call)) return true;
     return new_bytes > 0 && (!fits() || exceeds_user_limit()) &&
            (call.spec.owner_uid == uid || GetUserBytes(uid) < share_bytes) &&
-           lead_prober_.IsSilent(call.spec.lead);
+           (call.is_caller_paused || lead_prober_.IsSilent(call.spec.lead));
   };
   for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count)) {
@@ -556,6 +557,10 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
     Call& call = found->second;
     if (frame.status == Status::kMissed) {
       CancelCall(call);
+      continue;
+    }
+    if (frame.is_caller_paused) {
+      call.is_caller_paused = call.HasReply();
       continue;
     }
     if (frame.status != Status::kDemoted && call.IsUnanswered()) {

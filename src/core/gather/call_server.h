@@ -68,7 +68,7 @@ class CallServer {
   // Nothing reliably tells a sender that its lead has died or has ended the gather, so it asks.
   void CheckUnsentReplies();
   void ScheduleReplyCheck(const Call& call, uint32_t count);
-  void ReportQueuedReply(const Call& call);
+  void ReportQueuedReply(Call& call);
   // A local time by which the frame had certainly been issued.
   Time BoundIssueTime(HostId peer, const RequestFrame& frame);
   void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,

@@ -185,16 +185,20 @@ void GatherLead::HandleShutdown(HostId peer) {
 
 void GatherLead::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   Gather* gather = Find(frame.key);
-  if (gather != nullptr && gather->NeedsReply(peer, frame.shard_index))
-    return gather->HandleProgress(peer, frame);
+  const bool is_needed = gather != nullptr && gather->NeedsReply(peer, frame.shard_index);
+  if (is_needed) {
+    gather->HandleProgress(peer, frame);
+    if (!resources_.slow_clients.contains(gather->GetHandle().client)) return;
+  }
   if (frame.progress != CallProgress::kQueued) return;
   // A cancellation needs only the key, so this also names a gather of an earlier incarnation.
   const BootId boot_id = services_.options.boot_id;
   resources_.ports.GetTransmitter().Post(
       peer, GatherStatusFrame{.gather = {services_.options.host, boot_id, frame.key - boot_id},
-                              .status = Status::kMissed,
+                              .status = is_needed ? Status::kPending : Status::kMissed,
                               .targets = {{peer, frame.shard_index}},
-                              .issue_time = services_.now});
+                              .issue_time = services_.now,
+                              .is_caller_paused = is_needed});
 }
 
 std::optional<Time> GatherLead::GetLatestDeadline() const {

@@ -25,7 +25,7 @@ class GatherLead {
   void Cancel(ClientId client, std::optional<uint64_t> request_id);
   void SetClientSlow(ClientId client, bool is_slow);
   void HandleShutdown(HostId peer);
-  // Cancels the call if its reply is queued, and no gather needs that.
+  // Tells the sender of a queued reply if no gather needs it, or if the caller is paused.
   void HandleProgress(HostId peer, const CallProgressFrame& frame);
   Gather* Find(CoflowKey key) {
     const auto found = gathers_.find(key);
