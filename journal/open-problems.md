@@ -36,7 +36,7 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
-- Large requests sometimes stall for 3 s at 2% loss. A request for several shards of one host counts in its quota once for each.
+- A request for several shards of one host counts in its quota once for each.
 
 ## The independent check
 

@@ -341,6 +341,23 @@ class EvictingSenderTranscriptTest : public SenderTranscriptTest {
   EvictingSenderTranscriptTest() : SenderTranscriptTest({.max_coflow_count = 1}) {}
 };
 
+TEST_F(EvictingSenderTranscriptTest, ExpiredCallDoesNotRunAgainAfterItsEviction) {
+  RequestFrame request = MakeRequest();
+  request.time_left = request.body->timeout = 20s;
+  transcript.Feed(kLead, request);
+  Answer(0, 100);
+  transcript.RunFor(22s);
+  // This request was delayed too, so it does not show that the first deadline has passed.
+  RequestFrame other = MakeRequest(2);
+  other.issue_time = request.issue_time + 19s;
+  transcript.Feed(kLead, other);
+  Answer(1, 100);
+  transcript.Feed(kLead, GatherStatusFrame{other.gather, Status::kMissed, other.targets});
+  request.is_retry = true;
+  transcript.Feed(kLead, request);
+  EXPECT_EQ(calls.size(), 2);
+}
+
 TEST_F(EvictingSenderTranscriptTest, DelayedGrantForAnEarlierRunIsNoRoundTrip) {
   RequestFrame request = MakeRequest();
   request.granted_size = 5000;

@@ -76,7 +76,7 @@ struct Call {
   Status status = Status::kPending;  // The latest that any frame has shown.
   SpareReason spare_reason = SpareReason::kNone;
   uint8_t retry_count = 0;
-  bool is_caller_paused = false;    // The lead has said so since the reply was last reported.
+  Time pause_expiry = Time::min();  // Until then the gather's caller counts as paused.
   uint32_t min_announced_size = 0;  // See RequestFrame.
   InitialGrant grant;
 

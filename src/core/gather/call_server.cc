@@ -335,7 +335,8 @@ void CallServer::CheckUnsentReplies() {
 }
 
 void CallServer::ReportQueuedReply(Call& call) {
-  call.is_caller_paused = false;
+  // The lead confirms a pause in its response.
+  call.pause_expiry = std::min(call.pause_expiry, services_.now + LeadProber::kProbeInterval);
   const auto [key, shard_index] = call.key;
   CallProgressFrame frame{key, shard_index, CallProgress::kQueued};
   frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
@@ -376,7 +377,7 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
     if (!IsUnfinished(call)) return true;
     return new_bytes > 0 && (!fits() || exceeds_user_limit()) &&
            (call.spec.owner_uid == uid || GetUserBytes(uid) < share_bytes) &&
-           (call.is_caller_paused || lead_prober_.IsSilent(call.spec.lead));
+           (services_.now < call.pause_expiry || lead_prober_.IsSilent(call.spec.lead));
   };
   for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count)) {
@@ -560,7 +561,7 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
       continue;
     }
     if (frame.is_caller_paused) {
-      call.is_caller_paused = call.HasReply();
+      if (call.HasReply()) call.pause_expiry = kNever;
       continue;
     }
     if (frame.status != Status::kDemoted && call.IsUnanswered()) {
@@ -592,6 +593,7 @@ void CallServer::CancelCall(Call& call) {
 }
 
 void CallServer::EraseCall(Call& call) {
+  if (call.is_expired) expired_calls_.Add(call.key.first, call.spec);
   CancelCall(call);
   const CallKey key = call.key;
   finished_calls_.erase(call.eviction_position);
@@ -605,7 +607,6 @@ void CallServer::EraseCall(Call& call) {
 void CallServer::ExpireCall(Call& call) {
   const Time latest_deadline = call.deadline + Scale(call.timeout, kClockRateTolerance);
   if (std::exchange(call.is_expired, true) || services_.now >= latest_deadline) {
-    expired_calls_.Add(call.key.first, call.spec);
     return EraseCall(call);
   }
   CancelCall(call);

@@ -12,10 +12,11 @@ import time
 import support
 
 LEAD, SHARD, REPLICA, OTHER_LEAD, *URGENT_SHARDS = range(6)
+ROUND_COUNT = 3
 SETTINGS = f"link_mbps = 100\nmemory_quota_bytes = {32 << 20}"
 
 
-def check_promise(arguments):
+def run_round(arguments):
     with support.Cluster(arguments.build_directory, 6, SETTINGS) as cluster:
         for host in (SHARD, REPLICA, *URGENT_SHARDS):
             cluster.start_server(host, thread_count=24)
@@ -42,6 +43,14 @@ def check_promise(arguments):
         return statuses[0] != "complete", (
             f"the gathers ended as {statuses}; the first ran {run_count} handlers for 24 shards"
         )
+
+
+def check_promise(arguments):
+    for _ in range(ROUND_COUNT):
+        is_broken, message = run_round(arguments)
+        if is_broken:
+            break
+    return is_broken, message
 
 
 support.run_reproduction(check_promise, __doc__)
