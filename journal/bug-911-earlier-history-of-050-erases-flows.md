@@ -24,4 +24,5 @@ restart before the merge, still erased the facts of 0.5.0.
 `upgrade_with_reused_id_trusts_old_backup`, `upgrade_of_host_that_missed_rollback_erases_flows`,
 `upgrade_after_rollback_trusts_earlier_directory`, `upgrade_deputy_trusts_directory_before_rollback` and
 `upgrade_restart_trusts_earlier_directory`. The simulator cannot start history 0.
-Without that limit, the rewrite filled nearly full disks (`store/upgrade_fills_disks_with_rewritten_facts`). No script shows the remaining loss.
+Without that limit, the rewrite filled nearly full disks (`store/upgrade_fills_disks_with_rewritten_facts`).
+`operations/upgrade_without_space_leaves_facts_of_050` is expected to fail.

@@ -53,7 +53,7 @@ def read_flows(cluster, flows: list) -> dict[int, str]:
     return {flow[0]: error for flow in flows if (error := cluster.check_flow(*flow))}
 
 
-def check_restore(cluster, options) -> str | None:
+def check_restore(cluster, options, upgrade_hosts=restart_hosts_in_turn) -> str | None:
     start_previous_release(cluster, options)
     restart_hosts_in_turn(cluster)
     for first_id in range(10, 100, 10):
@@ -68,7 +68,7 @@ def check_restore(cluster, options) -> str | None:
         cluster.get_path(host, "data").rename(cluster.get_path(host, "backup"))
     start_previous_release(cluster, options)
     flows = store_flows(cluster, 100)
-    restart_hosts_in_turn(cluster)
+    upgrade_hosts(cluster)
     flows += store_flows(cluster, 200)
     time.sleep(5)
     wait_for_gauges(cluster)
@@ -97,4 +97,5 @@ def check_restore(cluster, options) -> str | None:
     return None
 
 
-run_scenario(check_restore, __doc__, add_options=add_options)
+if __name__ == "__main__":
+    run_scenario(check_restore, __doc__, add_options=add_options)
