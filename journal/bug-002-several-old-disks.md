@@ -44,6 +44,7 @@ but no host can tell them from a run inside the fault model:
 | 75050073 | `P1/read-after-release`. Of three hosts, one gets an empty disk, and the receiver and the other witness get disks from before the release of one flow. | The same, with no release. |
 | 75470065, at cb24813c | `P1/incomplete`. All three disks lose a success before one receiver's job has read its flows. | Power failed before the success. |
 | 75460017, at cb24813c | `P2/conflict`. The lead, the new receiver of a move and their witnesses lose the move and the success. The old receiver's poll response names neither, a minute after the end. | Power failed before the move. |
+| 75650077, at a54c1577 | `P1/false-release`. All three disks lose a success, and the coflow misses. After `missed_retention`, `Read` fails with `not_found`. | Power failed before the success. |
 | 75120192 | `P1/read-after-release`. A lead loses all replicas of a running coflow, and starts a new history. A receiver releases that coflow, and the record expires. It then gets an old disk, which has the flow and the lead's first history, so the coflow resumes. | A wrong cluster file made the lead start a second history, and the receiver had not sealed its manifest. |
 
 **Cost.** After two witnesses have lost their disks, a lead that restarts before it has refilled them ends its running bulk coflows. A bulk coflow

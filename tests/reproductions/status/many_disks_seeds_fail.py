@@ -8,4 +8,4 @@ import sys
 
 from campaign_support import run_seeds
 
-sys.exit(run_seeds((71001062, 75050073, 75120192), "many-disks", "standard", __doc__))
+sys.exit(run_seeds((71001062, 75050073, 75120192, 75650077), "many-disks", "standard", __doc__))
