@@ -31,12 +31,23 @@ Its figures were measured on 0.5.0 or earlier.
 An independent, model-run review of the tests found these.
 
 - The audit counts a busy loop as a stall.
+- Rule A5 of `tests/reproductions/history` wrongly reports a `Release` that fails with an earlier `Read`.
 
 ## Leads that are not reproduced
 
 The independent, model-run tests left these, most of them from reading the code.
 
 - A request for several shards of one host counts in its quota once for each.
+- After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart, although no checked `Read` failed.
+  In another run, a `Read` gave `outcome_unknown` just after a successful `Send`.
+- `prune` once did not free the holding of a removed lead within 130 s.
+- A duplicate host id in an idle cluster moves no counter and passes `doctor`.
+- Shrinking from three hosts to two without a declaration, with a kill just after the reload, once left `catching_up` at 1.
+- The rewrite of facts after an upgrade (K911) checks only the owner's free space, so it may fill a witness. Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
+- After one transient read error, intact copies raise `copies_damaged` at every restart until they are replaced.
+- Jobs that keep reading flows of 900 KB near `RLIMIT_DATA` aborted with `bad_alloc` in a third of the runs.
+- One user's unsent replies may have no share of `max_coflow_count`.
+- A timeout of Python's asynchronous `stop_serving` may cancel a handler twice.
 
 ## The independent check
 
