@@ -23,6 +23,7 @@ Its figures were measured on 0.5.0 or earlier.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Listing the lost hosts in `removed_host_ids` ends that.
 - A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
+- The `durability` campaign does not count the omission of a drained host as its removal. Seed 75800068 thus reports the loss of the only copy in a cluster of one host.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 
