@@ -49,6 +49,8 @@ The independent, model-run tests left these, most of them from reading the code.
 - Jobs that keep reading flows of 900 KB near `RLIMIT_DATA` aborted with `bad_alloc` in a third of the runs.
 - One user's unsent replies may have no share of `max_coflow_count`.
 - A timeout of Python's asynchronous `stop_serving` may cancel a handler twice.
+- At commit 0ec7a2e0, seed 75600140 of the `many-disks` campaign splits a priority for 274 ms: the lead and a sender lose their disks just after a success.
+  It is undiagnosed, and the seed has passed since.
 
 ## The independent check
 
