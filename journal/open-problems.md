@@ -32,7 +32,6 @@ Its figures were measured on 0.5.0 or earlier.
 An independent, model-run review of the tests found these.
 
 - The audit counts a busy loop as a stall.
-- Rule A5 of `tests/reproductions/history` wrongly reports a `Release` that fails with an earlier `Read`.
 
 ## Leads that are not reproduced
 

@@ -666,6 +666,14 @@ class CoflowChecker:
                     call,
                 )
 
+    def has_concurrent_read_error(self, release):
+        """Whether `release` has the error of a Read that was unfinished at its start."""
+        return "earlier Read" in release.message and any(
+            (call.operation, call.host, call.error) == ("read", release.host, release.error)
+            and call.start_time <= release.start_time <= call.end_time
+            for call in self.calls
+        )
+
     def check_errors(self):
         checker = self.checker
         for call in self.unlisted_sends:
@@ -676,6 +684,8 @@ class CoflowChecker:
                 self.report("X4 call of another uid succeeds", call)
         for call in self.calls:
             if call.error in (None, "JobKilled") or self.has_removed_host:
+                continue
+            if call.operation == "release" and self.has_concurrent_read_error(call):
                 continue
             is_expected = call.error in {
                 "send": ("MissedError", "ConflictError"),
