@@ -58,6 +58,12 @@ def generate_payload(seed, size):
     return random.Random(seed).randbytes(size)
 
 
+def count_sent_datagrams():
+    lines = pathlib.Path("/proc/self/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Udp:"))
+    return int(values[names.index("OutDatagrams")])
+
+
 def fill_disk(path):
     """Extends the file at `path` until its file system is full."""
     with open(path, "ab") as file:

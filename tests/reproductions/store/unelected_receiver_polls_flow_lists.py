@@ -7,19 +7,12 @@ datagrams a second. --control keeps the third host running.
 """
 
 import concurrent.futures
-import pathlib
 import time
 
 import support
-from support import log_step
+from support import count_sent_datagrams, log_step
 
 RECEIVER, LEAD, THIRD_HOST = 0, 1, 2
-
-
-def count_sent_datagrams():
-    lines = pathlib.Path("/proc/self/net/snmp").read_text().splitlines()
-    names, values = (line.split() for line in lines if line.startswith("Udp:"))
-    return int(values[names.index("OutDatagrams")])
 
 
 def run_scenario(context):
