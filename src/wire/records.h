@@ -21,6 +21,7 @@ enum class GroupKind : uint8_t {
   kAlternateReplica,
   kUpgrade,
   kClock,
+  kCopyTombstone,
 };
 
 constexpr Group MakeGroup(uint64_t key, GroupKind kind) {
@@ -143,11 +144,23 @@ struct ClockRecord {
   }
 };
 
+// kCopyTombstone, with the key of a kCopy group: its copies were freed for a pending release.
+struct CopyTombstoneRecord {
+  HostId receiver = 0;
+  CoflowKey key = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(receiver, Fixed64{key});
+  }
+};
+
 // The order is the disk format: append only.
 using Record =
     std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord, legacy::TombstoneRecord,
                  legacy::CopyRecord, legacy::LeadRecord, FlowListRecord, legacy::WitnessRecord,
                  legacy::RemovalRecord, FlowBatchRecord, SpecRecord, CopyRecord, FactRecord,
-                 legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord, UpgradeRecord, ClockRecord>;
+                 legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord, UpgradeRecord, ClockRecord,
+                 CopyTombstoneRecord>;
 
 }  // namespace coflow

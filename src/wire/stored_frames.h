@@ -401,16 +401,32 @@ struct HeldCopiesFrame {
   // In a heartbeat: a bit for each of `keys` whose final outcome the holder lacks for its listings.
   uint64_t unknown_outcome_mask = 0;
   std::vector<KeyedOutcome> outcomes;  // In a response: some of those outcomes.
+  // In a response: a bit for each of `keys` whose release the witnesses have not synced.
+  uint64_t pending_release_mask = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(time, keys);
     SerializeTrailingFields(codec, needs_mirror);
     SerializeTrailingFields(codec, unknown_outcome_mask, outcomes);
+    if (Codec::kIsDecoder || pending_release_mask != 0)
+      SerializeTrailingFields(codec, pending_release_mask);
   }
 };
 
 // The response: those coflows whose copies the receiver does not need.
 struct ObsoleteCopiesFrame : HeldCopiesFrame {};
+
+// Holder to receiver: some coflows whose copies the holder has freed for a pending release. Each
+// is repeated until a response with `is_ack` names it.
+struct CopyTombstonesFrame {
+  std::vector<CoflowKey> keys;
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(keys, is_ack);
+  }
+};
 
 }  // namespace coflow

@@ -26,5 +26,72 @@ TEST_F(QuorumTest, DiskLossDuringALazyReleaseIsNoDataLoss) {
   }
 }
 
+class PendingReleaseLossTest : public QuorumTest {
+ protected:
+  // Returns a coflow whose copy is freed, although no witness has received its release.
+  Coflow ReleaseWithoutCommit(uint64_t flow_size, bool is_holder_full) {
+    Coflow coflow = Launch(0, {.timeout = 5s, .flows = {{0, 0, sender}}}, flow_size);
+    ExpectOnTime(coflow);
+    cluster->RunFor(5s);
+    unreleased_disk = GetHost(0).GetFileSystem().TakeSnapshot();
+    if (is_holder_full) {
+      GetHost(sender).GetFileSystem().SetCapacity(0);
+      Launch(0, {.timeout = 900ms, .flows = {{0, 0, sender}}}, 900'000);  // Blocks the log.
+      cluster->RunFor(10ms);
+    }
+    DropFrames<WitnessWriteFrame>(INT_MAX);
+    EXPECT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
+    cluster->RunFor(10s);
+    EXPECT_LT(GetHost(sender).GetMetrics().held_copy_bytes, flow_size);
+    return coflow;
+  }
+  void HealFaults() {
+    GetHost(sender).GetFileSystem().SetCapacity(MemoryFileSystem::kUnlimited);
+    cluster->GetFabric().SetFilter(nullptr);
+  }
+  void ExpectNoTombstones() {
+    cluster->RunFor(10s);
+    Restart(sender);
+    EXPECT_EQ(GetHost(sender).GetMetrics().required_copies, 0U);
+  }
+
+  MemoryFileSystem::Snapshot unreleased_disk;
+};
+
+TEST_F(PendingReleaseLossTest, HolderRepeatsTheReleaseForWhichItFreedItsCopy) {
+  for (const size_t host_count : {2, 3, 6}) {
+    for (const bool is_holder_full : {false, true}) {
+      SCOPED_TRACE(testing::Message() << host_count << " " << is_holder_full);
+      StartCluster(host_count);
+      const Coflow coflow = ReleaseWithoutCommit(3'000'000, is_holder_full);
+      EXPECT_LT(GetHost(sender).GetFileSystem().GetUsedBytes(), 3'000'000U);
+      LoseHost(0);
+      GetHost(sender).LosePower();
+      HealFaults();
+      StartHosts({0, sender});
+      EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
+      ExpectNoTombstones();
+      EXPECT_EQ(GetHost(0).GetMetrics().flows_lost, 0U);
+    }
+  }
+}
+
+TEST_F(PendingReleaseLossTest, TombstoneEndsWithTheCommit) {
+  const Coflow coflow = ReleaseWithoutCommit(kFlowBytes, /*is_holder_full=*/false);
+  EXPECT_EQ(GetHost(sender).GetMetrics().required_copies, 1U);
+  HealFaults();
+  EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  ExpectNoTombstones();
+}
+
+TEST_F(PendingReleaseLossTest, TombstoneDoesNotReleaseIntactFlows) {
+  const Coflow coflow = ReleaseWithoutCommit(kFlowBytes, /*is_holder_full=*/false);
+  RestoreReceiver(unreleased_disk);
+  HealFaults();
+  cluster->RunFor(20s);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
 }  // namespace
 }  // namespace coflow

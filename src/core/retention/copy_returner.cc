@@ -42,7 +42,7 @@ void CopyReturner::AdvancePass(HostId receiver) {
     search.pass.OfferCopy(receiver, *copy, IfUnreachable::kWait);
   if (!search.pass.IsFinished()) return;
   if (search.needs_repetition) return search.timer.SetIfEarlier(services_.now);
-  if (!search.pass.HasSuspects())
+  if (!search.pass.HasSuspects() && !copies_.GetTombstones().HasTombstones(receiver))
     transmitter_.Post(receiver, CopySearchFrame{search.id, /*is_ack=*/true});
 }
 

@@ -364,7 +364,7 @@ void CopyStore::SendHeldCopies(HostId receiver) {
   if (membership.Contains(receiver)) return transmitter_.Post(receiver, frame);
   // The declaration may be a mistake, so the copies of a removed receiver are not freed at once.
   if (idle.removal_time <= services_.now - services_.options.copy_retention)
-    EraseSets(receiver, frame.keys, services_.now);
+    EraseSets(receiver, frame);
 }
 
 void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame) {
@@ -375,8 +375,7 @@ void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame&
     if (CopySet* set = FindSet(key, receiver)) set->outcome.Merge(outcome);
   }
   // After an outage, more are likely to be obsolete.
-  if (EraseSets(receiver, frame.keys, frame.time) && idle_sets_.contains(receiver))
-    SendHeldCopies(receiver);
+  if (EraseSets(receiver, frame) && idle_sets_.contains(receiver)) SendHeldCopies(receiver);
 }
 
 bool CopyStore::IsMirrorRequested(HostId receiver) const {
@@ -384,15 +383,19 @@ bool CopyStore::IsMirrorRequested(HostId receiver) const {
   return idle != idle_sets_.end() && idle->second.needs_mirror;
 }
 
-bool CopyStore::EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time max_change_time) {
+bool CopyStore::EraseSets(HostId receiver, const HeldCopiesFrame& frame) {
   size_t count = 0;
-  for (const CoflowKey key : keys) {
+  uint64_t pending_release_mask = frame.pending_release_mask;
+  for (const CoflowKey key : frame.keys) {
     for (const CopySet* set = FindSet(key, receiver);
-         set != nullptr && set->change_time < max_change_time && count < kSliceSize;
+         set != nullptr && set->change_time < frame.time && count < kSliceSize;
          set = FindSet(key, receiver), ++count) {
       const auto [flow_id, checksum] = set->copies.begin()->first;
+      if ((pending_release_mask & 1) != 0)
+        tombstones_.LogTombstone({receiver, key}, set->copies.begin()->second.group_key);
       EraseCopy({key, receiver, flow_id, checksum});
     }
+    pending_release_mask >>= 1;
   }
   return count > 0;
 }

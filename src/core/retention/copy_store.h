@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "core/peer/transmitter.h"
+#include "core/retention/copy_tombstones.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/log_writer.h"
 #include "core/status/peer_monitor.h"
@@ -120,6 +121,8 @@ class CopyStore {
   // The number of copies of each receiver that has any.
   [[nodiscard]] const std::map<HostId, uint64_t>& GetCopyCounts() const { return copy_counts_; }
 
+  [[nodiscard]] CopyTombstones& GetTombstones() { return tombstones_; }
+  [[nodiscard]] size_t CountTombstonedCoflows() const { return tombstones_.CountCoflows(); }
   [[nodiscard]] bool IsSending(CoflowKey key) const { return is_sending_(key); }
   // See HeldCopiesFrame::needs_mirror.
   [[nodiscard]] bool IsMirrorRequested(HostId receiver) const;
@@ -167,9 +170,9 @@ class CopyStore {
   // Inserts the copies that are absent. Returns false if that leaves `group` unused.
   bool InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group group,
                    const PayloadRef& payload, LogSequence sequence);
-  // Erases a slice of the copies of the sets that are older than `max_change_time`, if there are
-  // any.
-  bool EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time max_change_time);
+  // Erases a slice of the copies of those `frame.keys` whose sets are older than `frame.time`, if
+  // there are any.
+  bool EraseSets(HostId receiver, const HeldCopiesFrame& frame);
   void SendHeartbeat();
   void SendHeldCopies(HostId receiver);
 
@@ -187,6 +190,7 @@ class CopyStore {
   LogWriter& log_;
   PeerMonitor& monitor_;
   std::function<bool(CoflowKey)> is_sending_;
+  CopyTombstones tombstones_{services_, transmitter_, log_};
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;
   absl::btree_set<std::pair<HostId, CoflowKey>> keys_by_receiver_;  // Of `sets_`.
   absl::btree_set<CopyId> blobs_;

@@ -123,6 +123,10 @@ class Inventory {
   [[nodiscard]] bool IsRecovered() const { return is_recovered_; }
   // False while a restart leaves open what this host has of the coflow.
   [[nodiscard]] bool IsKnown(CoflowKey key) const;
+  [[nodiscard]] bool IsReleasePending(CoflowKey key) const {
+    const Holding* holding = FindHolding(key);
+    return holding != nullptr && holding->is_release_pending;
+  }
 
   // The cause, if this host cannot take another coflow of this user.
   [[nodiscard]] std::optional<Error> GetRefusal(uint32_t owner_uid, StorageRefund refund) const;

@@ -8,6 +8,17 @@ void ReleaseAdopter::AddFact(const FactChange& fact) {
   timer_.SetIfEarlier(services_.now);
 }
 
+bool ReleaseAdopter::AdoptTombstone(CoflowKey key) {
+  if (!inventory_.IsRecovered()) return false;
+  Holding* holding = inventory_.FindHolding(key);
+  if (holding == nullptr) return true;
+  if (!holding->NeedsCopies() || !holding->was_sealed) return !holding->is_release_pending;
+  if (holding->manifest->CountAbsentFlows() == 0) return true;
+  if (holding->manifest->CountFlows(FlowState::kLost) > 0)
+    inventory_.ReleaseHolding(holding->spec, key, holding->outcome);
+  return false;
+}
+
 void ReleaseAdopter::AdoptSlice() {
   if (!inventory_.IsRecovered()) return;
   for (size_t count = 0; count < kSliceSize / 4 && !facts_.empty(); ++count, facts_.pop_front()) {

@@ -1,6 +1,7 @@
 // Repeats the releases that only a witness outside the catch-up's read quorum has recorded. Beyond
 // the fault model, this host and that quorum can have lost a committed release. An uncommitted one
 // is adopted too, which is harmless: a Release may take effect although it has failed.
+// So is one that only a holder has recorded; see CopyTombstones.
 #pragma once
 
 #include <deque>
@@ -16,6 +17,9 @@ class ReleaseAdopter {
 
   // `fact` is a witness's value, which this host is about to overwrite.
   void AddFact(const FactChange& fact);
+  // A holder has freed copies of coflow `key` for a pending release. Releases the holding if it has
+  // lost flows. Returns false while this host may still need that tombstone.
+  bool AdoptTombstone(CoflowKey key);
   // Call once the holdings are loaded.
   void HandleRecovery() { AdoptSlice(); }
 

@@ -125,6 +125,9 @@ void StoredCoflows::ReplayLog() {
               get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
             },
             [&](const ClockRecord& record) { loader_.RestoreClock(record); },
+            [&](const CopyTombstoneRecord& record) {
+              copies_.GetTombstones().InsertTombstone(record, key);
+            },
             [&](const CopyRecord& record) {
               if (payload || !copies_.RestoreSuspect(record, group)) restore_copy(record);
             },
@@ -399,7 +402,7 @@ bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
 }
 
 bool StoredCoflows::IsCopyUnused(CoflowKey key, const Attempt& attempt) const {
-  if (AreCopiesObsolete(key)) return true;
+  if (AreCopiesObsolete(key)) return !inventory_.IsReleasePending(key);
   if (!inventory_.IsKnown(key) || !facts_.IsOnlyHistory()) return false;
   const Holding* holding = inventory_.FindHolding(key);
   if (holding == nullptr) return true;
@@ -449,8 +452,23 @@ void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   if (response.keys.empty()) return;
   facts_.ConfirmCurrent([this, peer, response]() mutable {
     std::erase_if(response.keys, [&](CoflowKey key) { return !AreCopiesObsolete(key); });
+    uint64_t key_bit = 1;
+    for (const CoflowKey key : response.keys) {
+      if (inventory_.IsReleasePending(key)) response.pending_release_mask |= key_bit;
+      key_bit <<= 1;
+    }
     if (!response.keys.empty()) transmitter_.Post(peer, response);
   });
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const CopyTombstonesFrame& frame) {
+  if (frame.is_ack) return copies_.GetTombstones().HandleAck(peer, frame);
+  CopyTombstonesFrame ack{.is_ack = true};
+  for (const CoflowKey key : frame.keys) {
+    if (release_adopter_.AdoptTombstone(key)) ack.keys.push_back(key);
+  }
+  if (!ack.keys.empty() && facts_.IsOnlyHistory())
+    facts_.ConfirmCurrent([this, peer, ack] { transmitter_.Post(peer, ack); });
 }
 
 // Only a response to a heartbeat frees a mirrored copy, and this host may be gone before the next.
@@ -736,7 +754,7 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.required_copies = mirror_.CountRequiredCopies([&](HostId receiver) {
     return witness_.HasOwnerLeftWithoutFlows(receiver);
   }) + copy_receiver_.GetTransferCount() +
-                            pending_response_count_;
+                            pending_response_count_ + copies_.CountTombstonedCoflows();
   metrics.unrecorded_outcomes =
       lead_.CountUncommittedCoflows() +
       std::max(announcer_.CountUnacknowledgedSuccesses(), lead_.CountUnwrittenAcknowledgements());

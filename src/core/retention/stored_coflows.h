@@ -61,6 +61,7 @@ class StoredCoflows {
     copies_.HandleObsoleteCopies(peer, frame);
     mirror_.CheckReceiver(peer);
   }
+  void HandleFrame(HostId peer, const CopyTombstonesFrame& frame);
   void HandleFrame(HostId peer, const WitnessRequest auto& frame) {
     witness_.HandleFrame(peer, frame);
   }
