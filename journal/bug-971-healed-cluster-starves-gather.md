@@ -1,14 +1,17 @@
-# K971: In one campaign seed, a gather is demoted and misses after the faults have healed
+# K971: Old probes make an idle uplink look overloaded, and a gather misses
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** seed 75520053 of the simulator's `long-outages` campaign.
 
-**Symptom.** B14: all seven handlers answer at once. The gather is demoted 2 ms after its start, and misses its deadline 0.9 s later.
+**Symptom.** B14: 1.5 s after a paused host had resumed, all seven handlers of a gather answered at once. It was demoted 2 ms after its start, and missed its deadline 0.9 s later.
 
-**Cause.** Not traced. It may be that of K968: a port that takes its uplink for overloaded grants demoted gathers nothing for 1 s.
+**Cause.** The resumed host answered many probes in one burst, which left `UplinkMonitor` a high mean fill and six unpaired copies. Only a later response detects such losses. The next one
+counted all six as new, weighted by the expired mean, so the port took its uplink for overloaded for another second.
 
-**Fix.** None has been attempted.
+**Fix.** The mean and the pending confirmations expire with the last sample. A loss that is detected over 200 ms late does not count.
 
-**Tests.** Script: `status/healed_cluster_starves_gather`, expected to fail.
+**Cost.** None was measured: simulated `racks` gathers have the same results on six seeds.
+
+**Tests.** `UplinkMonitorTest.ProbeWithoutAQueueDoesNotRestoreAnExpiredSlowdown` and `OldLossesDoNotIncreaseTheSlowdown` fail without the fix. Script: `status/healed_cluster_starves_gather`.

@@ -83,6 +83,8 @@ struct PortTuning {
     // A loss counts as this multiple of the mean fill, so that one without a queue counts for
     // nothing.
     double loss_fill_multiple = 3;
+    // Only a later response detects a loss. One that is older by then does not count.
+    Duration max_loss_age = 200ms;
     // A reference that is later than this has waited for a paused host.
     Duration max_jitter = 10ms;
     // The largest of a few delays underestimates the jitter, so a queue must exceed this multiple.

@@ -17,7 +17,9 @@ void UplinkMonitor::HandleResponse(const QueueProbeFrame& frame, uint64_t receiv
   while (!first_copies_.empty() &&
          (first_copies_.size() == kMaxFirstCopyCount ||
           now - first_copies_.front().arrival_time > 3 * buffer_time + 5ms)) {
+    const Duration age = now - first_copies_.front().arrival_time;
     first_copies_.erase(first_copies_.begin());
+    if (age > 3 * buffer_time + kPortTuning.uplink.max_loss_age) continue;
     AddSample(std::clamp(kPortTuning.uplink.loss_fill_multiple * mean_fill_, 0.0, 1.0));
   }
   const bool is_reference = frame.role == ProbeRole::kReference;
@@ -55,7 +57,9 @@ void UplinkMonitor::AddSample(double fill) {
   // upstream.
   const std::optional<double> path_mbps = capacity_.GetPathMbps();
   const std::optional<double> previous_mbps = std::exchange(path_mbps_, path_mbps);
-  if (path_mbps && previous_mbps > *path_mbps * kPortTuning.path.max_sample_ratio) {
+  const bool is_expired = services_.now > sample_time_ + kPortTuning.uplink.sample_lifetime;
+  if (is_expired) missing_confirmation_count_ = 0;
+  if (is_expired || (path_mbps && previous_mbps > *path_mbps * kPortTuning.path.max_sample_ratio)) {
     mean_fill_ = 0;
     last_fills_ = {};
   }

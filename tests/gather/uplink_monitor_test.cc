@@ -1,0 +1,53 @@
+// Probes that say nothing about the present state of an uplink do not slow the ingress port.
+#include "core/transcript.h"
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+class UplinkMonitorTest : public testing::Test {
+ protected:
+  // Feeds one copy of the response to the probe that left at `sent_time`.
+  void FeedCopy(ProbeRole role, Time sent_time) {
+    transcript.Feed(1, QueueProbeFrame{.role = role, .sent_time = sent_time});
+  }
+  // Feeds a response whose copy in the query queue is `delay` later than its reference.
+  void FeedResponse(Duration delay) {
+    const Time sent_time = transcript.GetHost().GetLocalTime();
+    FeedCopy(ProbeRole::kReference, sent_time);
+    transcript.RunFor(delay);
+    FeedCopy(ProbeRole::kResponse, sent_time);
+  }
+  void FeedOverload() {
+    for (int count = 0; count < 6; ++count) FeedResponse(10ms);
+    ASSERT_LT(GetCapacity(), link_capacity / 2);
+  }
+  uint64_t GetCapacity() {
+    return transcript.GetHost().GetMetrics().ingress_capacity_bytes_per_second;
+  }
+
+  Transcript transcript{
+      {.host_count = 3, .fabric = {.link_mbps = 100}, .store_kind = StoreKind::kNone}};
+  const uint64_t link_capacity = GetCapacity();
+};
+
+TEST_F(UplinkMonitorTest, ProbeWithoutAQueueDoesNotRestoreAnExpiredSlowdown) {
+  FeedOverload();
+  transcript.RunFor(1100ms);
+  FeedResponse(0ms);
+  EXPECT_EQ(GetCapacity(), link_capacity);
+}
+
+TEST_F(UplinkMonitorTest, OldLossesDoNotIncreaseTheSlowdown) {
+  FeedOverload();
+  for (int count = 0; count < 6; ++count)
+    FeedCopy(ProbeRole::kReference, transcript.GetHost().GetLocalTime());
+  for (int count = 0; count < 5; ++count) FeedResponse(0ms);
+  const uint64_t capacity = GetCapacity();
+  transcript.RunFor(500ms);
+  FeedResponse(0ms);
+  EXPECT_GT(GetCapacity(), capacity);
+}
+
+}  // namespace
+}  // namespace coflow
