@@ -208,6 +208,17 @@ TEST_F(SheddingTest, ShortTimeoutsDoNotShedAServiceWithLongOnes) {
   EXPECT_EQ(report.shed_count, 0);
 }
 
+TEST_F(SheddingTest, NewLeadShedsAtAQueueThatAnotherHasLeft) {
+  Start();
+  service_times[1] = service_times[2] = 1us;
+  Load& burst = AddLoad({.leads = {4}, .service = "report", .timeout = 2s});
+  for (int count = 0; count < 200; ++count) StartGather(burst);
+  cluster->RunFor(10ms);
+  Load& load = AddLoad({.rate = 2 * kCapacity});
+  Run(6s, 2s);
+  EXPECT_GT(load.complete_count, 0.85 * 2 * kCapacity);
+}
+
 TEST_F(SheddingTest, DelayThatSheddingCannotShortenIsToleratedAfterAWhile) {
   Start();
   const Load& load = AddLoad({.rate = 100});
