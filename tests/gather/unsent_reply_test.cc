@@ -23,28 +23,35 @@ class UnsentReplyTest : public GatherTest {
     return Launch({.timeout = 30s, .shards = std::vector<ReplicaList>(kReplyCount, {kShardHost})},
                   lead);
   }
+  void LaunchUrgentGather() {
+    GatherRequest urgent{.timeout = 20s};
+    for (HostId host = 3; host < 9; ++host) urgent.shards.insert(urgent.shards.end(), 8, {host});
+    Launch(urgent);
+  }
   void DropDatagrams(HostId source, HostId destination) {
     cluster->GetFabric().SetFilter([source, destination](const SimulatedDatagram& datagram) {
       return datagram.source != source || datagram.destination != destination;
     });
+  }
+  [[nodiscard]] size_t CountRunsOfFirstGather() const {
+    return std::ranges::count_if(calls, [](const ReceivedCall& received) {
+      return received.host == kShardHost && received.call.caller_host == 0;
+    });
+  }
+  void SetCallerPaused(bool is_paused) {
+    cluster->GetHost(0).GetNode().SetClientSlow(0, is_paused);
+    cluster->GetHost(0).Wake();
   }
 
   Observation* first = nullptr;
 };
 
 TEST_F(UnsentReplyTest, StaysWhileItsLeadServesAnUrgentGather) {
-  GatherRequest urgent{.timeout = 20s};
-  for (HostId host = 3; host < 9; ++host) urgent.shards.insert(urgent.shards.end(), 8, {host});
-  Launch(urgent);
+  LaunchUrgentGather();
   cluster->RunFor(3s);
   LaunchAtShard(kOtherLead);
   ExpectComplete(*first);
-  EXPECT_EQ(std::ranges::count_if(calls,
-                                  [](const ReceivedCall& received) {
-                                    return received.host == kShardHost &&
-                                           received.call.caller_host == 0;
-                                  }),
-            kReplyCount);
+  EXPECT_EQ(CountRunsOfFirstGather(), kReplyCount);
 }
 
 TEST_F(UnsentReplyTest, IsFreedAfterALostCancellation) {
@@ -71,6 +78,39 @@ TEST_F(UnsentReplyTest, MakesRoomWhileItsCallerIsPaused) {
   lead.GetNode().SetClientSlow(0, false);
   lead.Wake();
   ExpectComplete(*first);
+}
+
+TEST_F(UnsentReplyTest, StaysOnceItsCallerHasResumed) {
+  SetCallerPaused(true);
+  cluster->RunFor(4500ms);
+  SetCallerPaused(false);
+  LaunchAtShard(kOtherLead);
+  ExpectComplete(*first);
+  EXPECT_EQ(CountRunsOfFirstGather(), kReplyCount);
+}
+
+TEST_F(UnsentReplyTest, StaysIfTheNoticeOfTheResumptionIsLost) {
+  SetCallerPaused(true);
+  cluster->RunFor(9s);
+  DropDatagrams(0, kShardHost);
+  SetCallerPaused(false);
+  cluster->RunFor(20ms);
+  cluster->GetFabric().SetFilter(nullptr);
+  LaunchUrgentGather();
+  cluster->RunFor(1300ms);
+  LaunchAtShard(kOtherLead);
+  ExpectComplete(*first);
+  EXPECT_EQ(CountRunsOfFirstGather(), kReplyCount);
+}
+
+TEST_F(UnsentReplyTest, MakesRoomWhileItsCallerIsPausedAgain) {
+  SetCallerPaused(true);
+  cluster->RunFor(9s);
+  SetCallerPaused(false);
+  cluster->RunFor(5ms);
+  SetCallerPaused(true);
+  cluster->RunFor(1500ms);
+  ExpectComplete(LaunchAtShard(kOtherLead));
 }
 
 TEST_F(UnsentReplyTest, MakesRoomInAOneWayPartition) {

@@ -328,7 +328,9 @@ void CallServer::CheckUnsentReplies() {
     if (call.call_id != check.call_id || !IsUnfinished(call)) continue;
     lead_prober_.ProbeLead(call.spec.lead);
     // A lead that does not need the reply responds with a cancellation.
-    if (check.count >= kChecksBeforeReport && std::has_single_bit(check.count))
+    // The notice that a caller has resumed can be lost, and the caller can pause again.
+    const bool has_paused = call.pause_expiry != Time::min();
+    if (check.count % kChecksBeforeReport == 0 && (has_paused || std::has_single_bit(check.count)))
       ReportQueuedReply(call);
     ScheduleReplyCheck(call, check.count + 1);
   }
@@ -564,6 +566,7 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
       if (call.HasReply()) call.pause_expiry = kNever;
       continue;
     }
+    call.pause_expiry = std::min(call.pause_expiry, services_.now);
     if (frame.status != Status::kDemoted && call.IsUnanswered()) {
       call.grant.expiry = std::max(call.grant.expiry,
                                    ComputeGrantExpiry(ports_, frame.gather.lead,

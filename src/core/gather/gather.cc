@@ -466,6 +466,12 @@ void Gather::NotifyUnfinishedSenders(Status status) {
   writer_.SendStatus(targets, status);
 }
 
+void Gather::NotifyPausedSenders() {
+  for (const auto& [host, shard_index] : paused_calls_)
+    writer_.SendStatus({{{host, shard_index}}}, GetStatus());
+  paused_calls_.clear();
+}
+
 void Gather::Stop(MissReason reason) {
   if (phase_ == Phase::kEnded) return;
   SetState(phase_, Phase::kEnded);
@@ -525,6 +531,7 @@ bool Gather::Poll() {
   Time timeout = GetStatus() == Status::kPending ? demotion_deadline_ : request_.deadline;
   if (phase_ == Phase::kRunning) {
     UpdateSendersIfDue();
+    if (!paused_calls_.empty() && !IsPaused()) NotifyPausedSenders();
     timeout = std::min({timeout, monitor_.GetCheckTime(), ComputeRenewalTime()});
     if (GetStatus() != Status::kDemoted)
       timeout = std::min(timeout, scheduler_.ComputeReleaseTime());

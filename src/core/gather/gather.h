@@ -46,6 +46,10 @@ class Gather final : private InboundGroup {
   bool NeedsReply(HostId peer, uint64_t shard_index) {
     return FindUnfinishedShard(shard_index, peer) != nullptr;
   }
+  // `peer` has been told that the caller is paused, so it must also be told when that ends.
+  void RecordPauseNotice(HostId peer, uint16_t shard_index) {
+    paused_calls_.emplace(peer, shard_index);
+  }
   void HandleOverrun(HostId peer, const HandlerOverrunFrame& frame);
   // Sends the requests that `peer` had not answered or relayed to other hosts.
   void HandleShutdown(HostId peer);
@@ -120,6 +124,7 @@ class Gather final : private InboundGroup {
   [[nodiscard]] Time ComputeRenewalTime() const;
   void UpdateSendersIfDue();
   void NotifyUnfinishedSenders(Status status);
+  void NotifyPausedSenders();
   void RecordOutcome();
 
   GatherResources& resources_;
@@ -147,6 +152,7 @@ class Gather final : private InboundGroup {
   bool is_poll_due_ = false;
   GatherProgress progress_;  // Not yet reported.
   ReplyArena arena_;
+  absl::btree_set<std::pair<HostId, uint16_t>> paused_calls_;  // See RecordPauseNotice.
 
   uint32_t dropped_count_ = 0;
   uint32_t missing_required_count_ = CountRequiredReplies(request_, table_.GetSize());

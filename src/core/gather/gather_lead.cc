@@ -191,6 +191,7 @@ void GatherLead::HandleProgress(HostId peer, const CallProgressFrame& frame) {
     if (!resources_.slow_clients.contains(gather->GetHandle().client)) return;
   }
   if (frame.progress != CallProgress::kQueued) return;
+  if (is_needed) gather->RecordPauseNotice(peer, frame.shard_index);
   // A cancellation needs only the key, so this also names a gather of an earlier incarnation.
   const BootId boot_id = services_.options.boot_id;
   resources_.ports.GetTransmitter().Post(
