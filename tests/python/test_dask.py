@@ -306,6 +306,61 @@ def test_both_sides_of_a_merge_go_to_the_same_workers(dask_client):
     assert len(keys) == 2 * INPUT_COUNT and len(set(keys)) == INPUT_COUNT
 
 
+def sum_groups(frame, keys):
+    options = {} if isinstance(frame, pandas.DataFrame) else {"split_out": 3}
+    return frame.groupby(keys)[[frame.columns[-1]]].sum(**options)
+
+
+def reduce_partitions(frame):
+    if isinstance(frame, pandas.DataFrame):
+        return frame
+    return frame.shuffle("user").repartition(npartitions=4)
+
+
+MERGE_QUERIES = {
+    "integer_category": lambda create: create("a", 4)
+    .astype({"user": "category"})
+    .merge(create("b", 4), on="user"),
+    "after_broadcast": lambda create: create("a", 32)
+    .merge(create("c", 2), on="user")
+    .merge(create("b", 20), on="user"),
+    "after_repartition": lambda create: reduce_partitions(create("a", 8)).merge(
+        create("b", 4), on="user"
+    ),
+    "integer_label": lambda create: create("a", 4)
+    .rename(columns={"user": 0})
+    .merge(create("b", 4), left_on=0, right_on="user"),
+    "same_levels": lambda create: sum_groups(create("a", 4), ["user", "day"]).join(
+        sum_groups(create("b", 4), ["user", "day"])
+    ),
+    "swapped_levels": lambda create: sum_groups(create("a", 4), ["user", "day"]).join(
+        sum_groups(create("b", 4), ["day", "user"])
+    ),
+    "columns_and_levels": lambda create: create("a", 4).merge(
+        sum_groups(create("b", 4), ["user", "day"]), left_on=["user", "day"], right_index=True
+    ),
+    "level_names": lambda create: create("a", 4).merge(
+        sum_groups(create("b", 4), ["user"]), on="user"
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore:Merging dataframes with merge column data type mismatches")
+@pytest.mark.parametrize("query_name", MERGE_QUERIES)
+def test_merge_has_the_rows_of_pandas(dask_client, query_name):
+    def create_input(column, _):
+        values = numpy.arange(200)
+        return pandas.DataFrame({"user": values % 50, "day": values % 7, column: values})
+
+    query = MERGE_QUERIES[query_name]
+    with coflow.dask.configure_shuffles():
+        actual = query(
+            lambda column, count: dask.dataframe.from_pandas(create_input(column, count), count)
+        ).compute()
+    expected = query(create_input)
+    assert sorted(zip(actual.a, actual.b)) == sorted(zip(expected.a, expected.b))
+
+
 def test_other_users_of_the_shuffle_method_work(dask_client, sum_metric):
     small_frame = dask.dataframe.from_pandas(create_frame(2), npartitions=2)
     expected = create_frame().merge(create_frame(2), on="row")

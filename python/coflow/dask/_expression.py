@@ -10,12 +10,12 @@ import dask
 import dask._expr
 import dask.bag.core
 from dask.dataframe.dask_expr._expr import Head, Tail
-from dask.dataframe.dask_expr._merge import Merge
 from dask.dataframe.dask_expr._reductions import NFirst, NLast
 from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
 from dask.task_spec import Task, TaskRef
 
 from coflow.dask._coordinator import get_barrier_key
+from coflow.dask._merge import register_merge
 from coflow.dask._tasks import receive_partition, split_partition, start_shuffle
 from coflow.dask._values import ShuffleOptions, ShufflePlan
 
@@ -151,19 +151,6 @@ def _patch_optimizer() -> None:
     dask._expr.optimize_until = optimize_until
 
 
-def _patch_broadcast_join() -> None:
-    """Dask considers a broadcast join only for the methods that it knows."""
-    builtin_property = Merge.is_broadcast_join
-
-    def is_broadcast_join(merge: Any) -> Any:
-        if _is_selected(merge.shuffle_method):
-            merge = merge.substitute_parameters({"shuffle_method": "tasks"})
-        return builtin_property.func(merge)
-
-    Merge.is_broadcast_join = functools.cached_property(is_broadcast_join)
-    Merge.is_broadcast_join.__set_name__(Merge, "is_broadcast_join")
-
-
 def _patch_bag() -> None:
     """A Bag reads the DataFrames' setting, and uses "tasks" in place of P2P."""
     get_builtin_method = dask.bag.core.get_default_shuffle_method
@@ -176,5 +163,5 @@ def register_shuffle_method() -> None:
     """Wraps each function of Dask that interprets the method's name, as Dask has no registry."""
     _patch_shuffle()
     _patch_optimizer()
-    _patch_broadcast_join()
+    register_merge(METHOD_NAME, _is_selected)
     _patch_bag()

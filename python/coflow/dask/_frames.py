@@ -43,7 +43,7 @@ def _is_arrow_string(dtype: Any) -> bool:
     return isinstance(dtype, pandas.StringDtype) and dtype.storage.startswith("pyarrow")
 
 
-def _list_levels(index: Any) -> list[Any]:
+def list_levels(index: Any) -> list[Any]:
     if not isinstance(index, pandas.MultiIndex):
         return [index]
     # get_level_values prefers a name to a level number, and names can be integers.
@@ -118,7 +118,7 @@ def split_frame(
         if offsets[output_range.start] < offsets[output_range.stop]
     }
     row_ranges = [slice(bounds[0], bounds[-1]) for bounds in offsets_by_range.values()]
-    columns = [*_list_levels(frame.index), *(values for _, values in frame.items())]
+    columns = [*list_levels(frame.index), *(values for _, values in frame.items())]
     array_lists = zip(
         *(_split_column(values, row_order, destinations, row_ranges) for values in columns)
     )
