@@ -1,7 +1,9 @@
 # K938: A hung read blocks the repair of its blob if there is no space for a second file
 
-Status: fixed
+Status: partly fixed
 Severity: other
+
+Remaining: Without space for a second file, a flow stays unavailable for as long as every read of its blob hangs
 
 **Found by** the independent, model-run test of the store's fixes. The fixes of K923 and K980 caused it.
 
@@ -9,9 +11,11 @@ Severity: other
 
 **Cause.** The repair in place waited for a verdict, which a stalled read never gives.
 
-**Fix.** It no longer waits for a read that has stalled for 10 s. Such a read still is no proof of a loss.
+**Fix.** While such a repair waits, a second read verifies the blob beside the stalled one.
 
-**Cost.** If the second copy is damaged too, that repair overwrites bytes that may have become readable again.
+**What failed.** The first fix overwrote the blob after a stall of 10 s. That lost data, since the blob can be intact and the copy damaged (K775).
 
-**Tests.** `store/hung_read_blocks_repair_without_space` fails without the fix. There is no deterministic test, because a simulated host
-completes each read at once.
+**Cost.** The second read counts among the four stalled ones with which a disk has failed. If it hangs too, the repair waits until a read returns or fails, or space is freed.
+
+**Tests.** `InPlaceRepairTest.OneHungReadDoesNotBlockTheFlow`. `store/hung_read_blocks_repair_without_space` fails without the fix.
+`store/hung_blob_blocks_repair_without_space` is expected to fail.

@@ -145,8 +145,23 @@ void SimulatedHost::ConnectClient() {
   if (node_) session_->HandleConnect(GetLocalTime());
 }
 
+void SimulatedHost::StartPayloadRead(const std::shared_ptr<PayloadRead>& read) {
+  read->Execute();
+  if (remaining_stall_count_ == 0) return read->Complete();
+  --remaining_stall_count_;
+  stalled_reads_.push_back(read);
+}
+
+void SimulatedHost::ResumePayloadReads() {
+  remaining_stall_count_ = 0;
+  for (const std::shared_ptr<PayloadRead>& read : std::exchange(stalled_reads_, {}))
+    read->Complete();
+  Wake();
+}
+
 void SimulatedHost::Kill() {
   if (!node_) return;
+  stalled_reads_.clear();
   earlier_counters_ = GetMetrics();
   node_.reset();
   // The process dies at a random point of the I/O in progress.

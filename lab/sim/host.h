@@ -63,6 +63,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void SetDraining(bool is_draining);
   // As `coflow metrics` does first.
   void ConfirmPeers();
+  // The next `read_count` payload reads start, but return only at ResumePayloadReads.
+  void StallPayloadReads(size_t read_count) { remaining_stall_count_ = read_count; }
+  void ResumePayloadReads();
   // Polls the node soon; call it after changing the node or the disk directly.
   void Wake();
 
@@ -105,6 +108,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId /*peer*/) override {}
   void SendReply(RequestHandle handle, NodeReply reply) override;
+  void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override;
   void LogWarning(std::string_view message) override;
   void RecordOutcome(const OutcomeRecord& record) override {
     if (options_.on_outcome) options_.on_outcome(id_, record);
@@ -141,6 +145,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   uint64_t clock_id_ = 0;
   Duration clock_offset_{};
   double clock_skew_ = 0;
+
+  size_t remaining_stall_count_ = 0;
+  std::vector<std::shared_ptr<PayloadRead>> stalled_reads_;
 
   bool is_paused_ = false;
   bool is_powered_off_ = true;

@@ -251,5 +251,49 @@ TEST_F(DamagedCopyTest, RepairInARunningCoflowResumesAfterARestart) {
   ExpectFlowsAfterDiskLoss(kHolderHost);
 }
 
+class InPlaceRepairTest : public RebuildFixture {
+ protected:
+  // Leaves the receiver no space for a second file.
+  void SetUp() override {
+    Start({.host_count = 8});
+    StoreFlows(1, 4 * kBlobBytes);
+    cluster->RunFor(2s);
+    MemoryFileSystem& disk = GetHost(kReceiverHost).GetFileSystem();
+    disk.SetCapacity(disk.GetUsedBytes() + 2 * kBlobBytes);
+    Restart(kReceiverHost);
+    cluster->RunFor(2s);
+  }
+};
+
+TEST_F(InPlaceRepairTest, SlowReadsDoNotLetADamagedCopyOverwriteTheBlob) {
+  ASSERT_TRUE(GetHost(kHolderHost).GetFileSystem().CorruptByte(FindBlobName(kHolderHost), 0));
+  GetHost(kReceiverHost).StallPayloadReads(SIZE_MAX);
+  cluster->RunFor(60s);
+  GetHost(kReceiverHost).ResumePayloadReads();
+  cluster->RunFor(5s);
+  EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+}
+
+TEST_F(InPlaceRepairTest, OneHungReadDoesNotBlockTheFlow) {
+  GetHost(kReceiverHost).StallPayloadReads(1);
+  cluster->RunFor(20s);
+  EXPECT_EQ(CountUnrepairedFlows(kReceiverHost), 0);
+  EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+}
+
+TEST_F(InPlaceRepairTest, BlobIsVerifiedAgainAfterAFailedRepair) {
+  SimulatedHost& receiver = GetHost(kReceiverHost);
+  const uint64_t received_bytes = receiver.GetMetrics().payload_bytes_received;
+  ASSERT_TRUE(receiver.GetFileSystem().CorruptByte(FindBlobName(kReceiverHost), 0));
+  DropFrames<DataFrame>(INT_MAX,
+                        [](const DataFrame& frame) { return frame.offset > 3 * kBlobBytes; });
+  ASSERT_TRUE(cluster->RunUntil(
+      [&] { return receiver.GetMetrics().payload_bytes_received > received_bytes; }));
+  cluster->RunFor(1s);
+  Restart(kHolderHost, /*wipe_disk=*/true);
+  EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+  EXPECT_EQ(receiver.GetMetrics().flows_lost, 0);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -26,6 +26,13 @@ void CopyReceiver::Sink::HandleProgress(uint64_t durable_size) {
       owner_.FindMissingFlow(key, offer.attempt) == nullptr)
     return;
   owner_.inventory_.FindHolding(key)->storage.LogProgress(offer.attempt, source, 0);
+  owner_.ScheduleBlobCheck(*this, kNever);
+}
+
+void CopyReceiver::ScheduleBlobCheck(const Sink& sink, Time check_time) {
+  const CopyOfferFrame& offer = sink.offer;
+  if (sink.is_in_place_repair && FindMissingFlow(sink.key, offer.attempt) != nullptr)
+    scrubber_.ScheduleBlobCheck(MakeCopyId(sink.key, offer.receiver, offer.attempt), check_time);
 }
 
 // No bytes arrive while a slow disk writes the buffered ones, and a Read must wait for that too.
@@ -51,8 +58,7 @@ const ManifestFlow* CopyReceiver::FindMissingFlow(CoflowKey key, const Attempt& 
 }
 
 void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer,
-                               bool is_copying, bool is_draining,
-                               std::optional<Integrity> integrity) {
+                               bool is_copying, bool is_draining) {
   const Time now = ports_.GetServices().now;
   const Attempt& attempt = offer.attempt;
   const auto respond = [&](CopyResult result, bool is_over_quota = false) {
@@ -103,9 +109,11 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
     return respond(CopyResult::kRefused);
   // The blob may be intact after all, and the transfer can fail. Only without space for both is it
   // overwritten, once the damage is confirmed.
+  const std::optional<Integrity> integrity = scrubber_.FindIntegrity(id);
   const bool has_blob = is_own && integrity && attempt.size > kMaxLoggedFlowBytes;
   const bool preserves_blob = has_blob && store.HasRepairSpace(inbound_bytes_ + attempt.size);
-  if (has_blob && !preserves_blob && integrity == Integrity::kSuspect) return;
+  if (has_blob && !preserves_blob && integrity == Integrity::kSuspect)
+    return scrubber_.AllowSecondRead(id);
   inbound_bytes_ += attempt.size;
   if (!is_own) copies_.ReserveCopy(id, offer.spec.owner_uid, attempt.size);
   const CoflowKey transfer_key = offer.GetTransferKey();
@@ -120,6 +128,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
                              is_own ? MakeGroup(key, GroupKind::kInbound) : copies_.CreateGroup());
   if (can_use_headroom) copy.sink->AllowHeadroom();
   if (preserves_blob) copy.sink->PreserveBlob();
+  copy.sink->is_in_place_repair = has_blob && !preserves_blob;
   // A long write counts as a stall, at the source and in the store. A deadline has no time for more
   // syncs.
   if (!offer.time_left) copy.sink->UseSmallWrites();
@@ -201,6 +210,7 @@ void CopyReceiver::FinishCopy(Sink& sink, std::optional<CopyResult> result) {
   if (result)
     ports_.GetTransmitter().Post(
         sink.source, CopyResultFrame{sink.key, sink.offer.attempt, *result, sink.offer.receiver});
+  ScheduleBlobCheck(sink, ports_.GetServices().now);
   const Group store_group = sink.group;
   // A verified blob belongs to the copy store.
   const bool leaves_blob =

@@ -5,6 +5,7 @@
 #include "core/retention/copy_store.h"
 #include "core/retention/flow_sink.h"
 #include "core/retention/inventory.h"
+#include "core/retention/scrubber.h"
 
 namespace coflow {
 
@@ -13,20 +14,21 @@ class CopyReceiver {
   // `on_recovered` runs when a missing flow is stored again, and `on_mirrored` when a copy has
   // come from another host than its receiver.
   CopyReceiver(Ports& ports, LogWriter& log, SinkPool& sinks, CopyStore& copies,
-               Inventory& inventory, std::function<void(CoflowKey, FlowId)> on_recovered,
+               Inventory& inventory, Scrubber& scrubber,
+               std::function<void(CoflowKey, FlowId)> on_recovered,
                std::function<void(HostId receiver)> on_mirrored)
       : ports_(ports),
         log_(log),
         sinks_(sinks),
         copies_(copies),
         inventory_(inventory),
+        scrubber_(scrubber),
         on_recovered_(std::move(on_recovered)),
         on_mirrored_(std::move(on_mirrored)) {}
 
-  // `is_copying`: a Send on this host is writing the copy, and reports it. `integrity` is that of
-  // the bytes that this host still has, if a check of them has failed.
+  // `is_copying`: a Send on this host is writing the copy, and reports it.
   void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer, bool is_copying,
-                   bool is_draining, std::optional<Integrity> integrity);
+                   bool is_draining);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
   // Call after any change of the holding.
@@ -51,7 +53,8 @@ class CopyReceiver {
     const Group group;
     HostId source = kUnknownHost;
     bool is_verified = false;
-    Timer idle_timer;  // Set until the copy is verified.
+    bool is_in_place_repair = false;  // It overwrites a damaged blob of the same attempt.
+    Timer idle_timer;                 // Set until the copy is verified.
 
    private:
     void HandleVerified(PayloadRef payload) override {
@@ -74,6 +77,7 @@ class CopyReceiver {
   Sink* FindSink(CoflowKey key, FlowId flow_id);
   // The flow of the manifest, if it is `attempt` and this host lacks its bytes.
   [[nodiscard]] const ManifestFlow* FindMissingFlow(CoflowKey key, const Attempt& attempt) const;
+  void ScheduleBlobCheck(const Sink& sink, Time check_time);
   void StoreCopy(Sink& sink, PayloadRef payload);
   void HandleSync(const CopyId& id, Group group);
   // Destroys the sink, and sends `result` if there is one.
@@ -84,6 +88,7 @@ class CopyReceiver {
   SinkPool& sinks_;
   CopyStore& copies_;
   Inventory& inventory_;
+  Scrubber& scrubber_;
   std::function<void(CoflowKey, FlowId)> on_recovered_;
   std::function<void(HostId)> on_mirrored_;
   std::vector<Proposal> proposals_;

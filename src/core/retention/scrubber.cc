@@ -30,6 +30,10 @@ bool SpendBudget(size_t& budget, size_t cost) {
   return budget > 0;
 }
 
+void EraseCompleteReads(std::vector<std::shared_ptr<PayloadRead>>& reads) {
+  std::erase_if(reads, [](const auto& read) { return read->is_complete; });
+}
+
 }  // namespace
 
 // Bytes of one flow to be read.
@@ -116,6 +120,11 @@ void Scrubber::AddSuspect(const CopyId& id) {
   if (const std::optional<uint64_t> version = FindVersion(id)) GetSuspect(id, *version);
 }
 
+void Scrubber::ScheduleBlobCheck(const CopyId& id, Time check_time) {
+  const uint64_t version = inventory_.FindHolding(id.key)->storage.GetVersion(id.flow_id);
+  GetSuspect(id, version).check_time = check_time;
+}
+
 void Scrubber::MarkUnreadable(const CopyId& id) {
   if (const std::optional<uint64_t> version = FindVersion(id))
     HandleResult(id, *version, CheckResult::kUnreadable);
@@ -140,9 +149,7 @@ size_t Scrubber::CountUnconfirmedLosses(const Holding& holding) {
 
 std::optional<Integrity> Scrubber::FindIntegrity(const CopyId& id) {
   if (!suspects_.contains(id) || !FindVersion(id)) return std::nullopt;
-  const std::shared_ptr<PayloadRead>& read = suspects_.at(id).stalled_read;
-  return IsVerdictPending(id) && (!read || read->is_complete) ? Integrity::kSuspect
-                                                              : Integrity::kDamaged;
+  return IsVerdictPending(id) ? Integrity::kSuspect : Integrity::kDamaged;
 }
 
 void Scrubber::VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,
@@ -265,7 +272,7 @@ void Scrubber::HandleResult(const CopyId& id, uint64_t version, CheckResult resu
 }
 
 void Scrubber::AbandonStalledChecks() {
-  std::erase_if(stalled_reads_, [](const auto& read) { return read->is_complete; });
+  EraseCompleteReads(stalled_reads_);
   for (RunningCheck& running : std::exchange(checks_, {})) {
     const uint64_t block_count = running.check->block_count;
     // A check without a block is still waiting for a thread.
@@ -281,7 +288,7 @@ void Scrubber::AbandonStalledChecks() {
     ++stall_count_;
     const Range& range = running.check->ranges.at(running.check->range_index);
     if (FindVersion(range.id) == range.version) {
-      GetSuspect(range.id, range.version).stalled_read = running.read;
+      GetSuspect(range.id, range.version).stalled_reads.push_back(running.read);
       HandleResult(range.id, range.version, CheckResult::kStalled);
     }
     if (running.on_finished) running.on_finished();
@@ -300,13 +307,14 @@ void Scrubber::AddDueSuspects(std::vector<Range>& ranges) {
   size_t budget = kScrubBudget;
   for (auto entry = suspects_.upper_bound(last_suspect_); entry != suspects_.end();
        entry = suspects_.upper_bound(last_suspect_)) {
-    const Suspect& suspect = entry->second;
+    Suspect& suspect = entry->second;
+    EraseCompleteReads(suspect.stalled_reads);
     const bool is_due = suspect.check_time <= services_.now;
     if (!SpendBudget(budget, is_due ? kBlobCheckCost : 1)) return;
     const CopyId id = last_suspect_ = entry->first;
     if (FindVersion(id) != suspect.version) {
       suspects_.erase(entry);
-    } else if (is_due && (!suspect.stalled_read || suspect.stalled_read->is_complete)) {
+    } else if (is_due && suspect.stalled_reads.size() < suspect.max_read_count) {
       ranges.push_back(MakeRange(id));
     }
   }

@@ -29,14 +29,19 @@ class Scrubber {
   // A transfer of the flow or copy has failed. Verifies it within a second, and reports the
   // verdict.
   void AddSuspect(const CopyId& id);
+  // A repair waits for the verdict on these suspect bytes, so one stalled read of them no longer
+  // delays the next.
+  void AllowSecondRead(const CopyId& id) { suspects_.at(id).max_read_count = 2; }
+  // A repair overwrites the blob of this missing flow, or has stopped doing so. The blob may be
+  // intact even if that repair fails, so it is suspect until a check at `check_time`.
+  void ScheduleBlobCheck(const CopyId& id, Time check_time);
   // Has the effect of a failed read.
   void MarkUnreadable(const CopyId& id);
   // Whether the bytes are suspect, and may yet prove intact.
   [[nodiscard]] bool IsVerdictPending(const CopyId& id);
   // Counts the holding's flows in the state kLost whose verdict is pending.
   [[nodiscard]] size_t CountUnconfirmedLosses(const Holding& holding);
-  // The verdict on bytes that are still on the disk, unless they count as intact. It is for a
-  // repair, which cannot wait for a stalled read, so that counts as damage.
+  // The verdict on bytes that are still on the disk, unless they count as intact.
   [[nodiscard]] std::optional<Integrity> FindIntegrity(const CopyId& id);
 
   // Compares `flows` of coflow `key` with their checksums. `on_finished` runs later, from a timer.
@@ -65,7 +70,8 @@ class Scrubber {
     uint64_t version = 0;
     int failure_count = 0;
     Time check_time;
-    std::shared_ptr<PayloadRead> stalled_read;
+    std::vector<std::shared_ptr<PayloadRead>> stalled_reads;
+    size_t max_read_count = 1;
   };
   // A position among the received flows.
   struct FlowCursor {

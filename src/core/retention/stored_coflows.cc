@@ -67,7 +67,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       sinks_(services_, store),
       copy_sender_(ports, follower_, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
       copy_receiver_(
-          ports, log_, sinks_, copies_, inventory_,
+          ports, log_, sinks_, copies_, inventory_, scrubber_,
           [this](CoflowKey key, FlowId flow_id) { repairer_.HandleRecovery(key, flow_id); },
           [this](HostId receiver) { returner_.RepeatSearch(receiver); }),
       mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
@@ -302,7 +302,7 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   legacy_reporter_.HandleOffer(peer, key, frame);
   const CopyId id = MakeCopyId(key, frame.receiver, frame.attempt);
   copy_receiver_.HandleOffer(peer, key, frame, sender_.FinishCopy(id),
-                             receiver_.GetLimits().IsDraining(), scrubber_.FindIntegrity(id));
+                             receiver_.GetLimits().IsDraining());
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {

@@ -34,7 +34,7 @@ def stall_next_read(context, process_id, path):
     return is_stalled
 
 
-def run_scenario(context):
+def run_scenario(context, stall_reads=stall_next_read):
     cluster = support.Cluster(context, 4)
     disk = cluster.create_disk(RECEIVER, "ext4", 600 * MIB, "-m", "0")
     cluster.start_hosts()
@@ -48,7 +48,7 @@ def run_scenario(context):
     (blob_path,) = cluster.get_data_directory(RECEIVER).glob("blob-*")
     process_id = cluster.daemons[RECEIVER].pid
     # The daemon can replace its reader thread after strace has attached.
-    if not support.wait_until(lambda: stall_next_read(context, process_id, blob_path), 20):
+    if not support.wait_until(lambda: stall_reads(context, process_id, blob_path), 20):
         raise support.SetupError("strace saw no read of the receiver's blob")
     if not support.wait_until(lambda: "or damaged" in cluster.read_log(RECEIVER), 30):
         raise support.SetupError("the receiver did not notice the hung read within 30 s")
@@ -59,4 +59,5 @@ def run_scenario(context):
     return [f"60 s after the hung read was noticed: {failure}"] if failure else []
 
 
-support.run_scenario(run_scenario, __doc__)
+if __name__ == "__main__":
+    support.run_scenario(run_scenario, __doc__)
