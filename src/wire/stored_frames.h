@@ -105,6 +105,7 @@ struct HostState {
   bool is_watching = false;
   bool is_ingress_ready = false;  // The port agrees to admission.
   bool is_egress_ready = false;
+  bool can_echo_nonce = false;         // See StatusFrame::nonce. Release 0.5.0 cannot.
   std::optional<uint32_t> list_index;  // The host needs its flow list from this position.
   // The number of flows in the host's manifest, once they are durable and that is committed.
   uint32_t synced_flow_count = 0;
@@ -117,11 +118,13 @@ struct HostState {
   std::optional<std::vector<FlowId>> late_flows;
   std::optional<FlowStage> late_stage;  // After a miss; see LateReceiver.
   uint32_t assigned_flow_count = 0;     // See ReceiverFact. ReportFrame encodes it.
-  uint64_t manifest_sum = 0;  // Of a bulk coflow's synced manifest. ReportFrame encodes it.
+  // ReportFrame also encodes these two.
+  uint64_t manifest_sum = 0;  // Of the synced manifest; for a short coflow, only with `nonce`.
+  uint64_t nonce = 0;         // The host has committed its manifest since it got this value.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    SerializeFlags(codec, is_watching, is_ingress_ready, is_egress_ready);
+    SerializeFlags(codec, is_watching, is_ingress_ready, is_egress_ready, can_echo_nonce);
     codec(list_index, synced_flow_count, proposal, failure, late_flows, late_stage);
     if (proposal) codec(proposal->bottleneck);
     codec(revocation_count);
@@ -154,10 +157,12 @@ struct ReportFrame {
     codec(Fixed64{key}, state, query);
     if (query) SerializeTrailingFields(codec, outcome);
     SerializeTrailingFields(codec, has_late_offer);
-    if (Codec::kIsDecoder || state.assigned_flow_count > 0 || state.manifest_sum != 0)
+    const bool has_nonce = Codec::kIsDecoder || state.nonce != 0;
+    const bool has_sum = has_nonce || state.manifest_sum != 0;
+    if (has_sum || state.assigned_flow_count > 0)
       SerializeTrailingFields(codec, state.assigned_flow_count);
-    if (Codec::kIsDecoder || state.manifest_sum != 0)
-      SerializeTrailingFields(codec, Fixed64{state.manifest_sum});
+    if (has_sum) SerializeTrailingFields(codec, Fixed64{state.manifest_sum});
+    if (has_nonce) SerializeTrailingFields(codec, Fixed64{state.nonce});
     codec.Require(!query || (ValidateSpec(query->spec) && ComputeKey(query->spec) == key));
   }
 };
@@ -176,15 +181,19 @@ struct StatusFrame {
   // The lead has no clock with the deadline, so `time_left` is only a substitute.
   bool is_deadline_lost = false;
   uint64_t manifest_sum = 0;  // With a success: see AcceptedManifest.
+  // Another daemon with the destination's id may have had the list. The destination's manifest
+  // counts once it has committed that again, which a replaced daemon cannot, and echoed this value.
+  uint64_t nonce = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
           unreachable_receiver);
-    if (Codec::kIsDecoder || is_deadline_lost || manifest_sum != 0)
-      SerializeTrailingFields(codec, is_deadline_lost);
-    if (Codec::kIsDecoder || manifest_sum != 0)
-      SerializeTrailingFields(codec, Fixed64{manifest_sum});
+    const bool has_nonce = Codec::kIsDecoder || nonce != 0;
+    const bool has_sum = has_nonce || manifest_sum != 0;
+    if (has_sum || is_deadline_lost) SerializeTrailingFields(codec, is_deadline_lost);
+    if (has_sum) SerializeTrailingFields(codec, Fixed64{manifest_sum});
+    if (has_nonce) SerializeTrailingFields(codec, Fixed64{nonce});
   }
 };
 

@@ -103,5 +103,40 @@ TEST_F(DuplicateDaemonTest, ReceiverRequestsNoListBeforeItsElection) {
   EXPECT_EQ(GetError(send), std::nullopt);
 }
 
+// The lead cannot tell that the first daemon has returned, because it or the second has restarted.
+TEST_F(DuplicateDaemonTest, AttemptOfAReplacedDaemonIsNotAccepted) {
+  for (const HostId restarted_host : {4, 0}) {
+    for (const bool is_partitioned : {false, true}) {
+      SCOPED_TRACE(testing::Message() << restarted_host << " " << is_partitioned);
+      StartCluster(6);
+      Coflow coflow = Create(4, {.timeout = 120s, .flows = {{0, 0, sender}, {1, 1, 4}}});
+      Open(coflow);
+      Send(coflow, coflow.flows[0], kFlowBytes + 1);
+      cluster->RunFor(2s);
+      GetHost(sender).Kill();
+      GetHost(0).SwapMachine();
+      StartHosts({0});
+      const Log send = Send(coflow, {0, 0, 3}, kFlowBytes);
+      cluster->RunFor(2s);
+      if (restarted_host == 0) Restart(0);
+      cluster->RunFor(1s);
+      if (is_partitioned) cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {1, 2, 3});
+      GetHost(0).SwapMachine();
+      if (restarted_host == 4) Restart(4);
+      GetHost(0).Submit(StatusRequest{coflow.spec});
+      Send(coflow, coflow.flows[1], kFlowBytes);
+      cluster->RunFor(3s);
+      GetHost(0).Kill();
+      cluster->GetFabric().HealPartitions();
+      GetHost(0).SwapMachine();
+      StartHosts({sender});
+      cluster->RunFor(4s);
+      Restart(0);
+      EXPECT_EQ(GetError(send), std::nullopt);
+      EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), std::nullopt);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -286,6 +286,7 @@ void ReceivedCoflow::AdvanceSync() {
     SetState(state_, ReceiveState::kSynced);
     view_->host_state.synced_flow_count = listed_count_;
     if (CanResume(spec)) view_->host_state.manifest_sum = holding_->digest.sum;
+    view_->host_state.can_echo_nonce = !spec.recomputable && spec.lead != services_.options.host;
     view_->ReportLazily();
   }
 }

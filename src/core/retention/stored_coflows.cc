@@ -211,6 +211,24 @@ Outcome StoredCoflows::FindLaterOutcome(const StatusFrame& frame) {
   return frame.outcome.Covers(outcome) ? Outcome{} : outcome;
 }
 
+void StoredCoflows::EchoNonce(HostId peer, const StatusFrame& frame) {
+  CoflowView* view = follower_.FindView(frame.key);
+  const Holding* holding = inventory_.FindHolding(frame.key);
+  if (view == nullptr || holding == nullptr || peer != view->spec.lead ||
+      !view->host_state.can_echo_nonce ||
+      std::exchange(view->requested_nonce, frame.nonce) == frame.nonce) {
+    return;
+  }
+  if (!CanResume(view->spec)) view->host_state.manifest_sum = holding->digest.sum;
+  facts_.RecommitFacts(frame.key, FactKind::kReceiver,
+                       [reference = view->weak_from_this(), nonce = frame.nonce] {
+                         const ViewRef current = reference.lock();
+                         if (!current || current->requested_nonce != nonce) return;
+                         current->host_state.nonce = nonce;
+                         current->QueryLead();
+                       });
+}
+
 void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   inventory_.CheckAcceptedManifest(frame.key, frame.manifest_sum);
   follower_.HandleStatus(peer, frame);
@@ -224,6 +242,7 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   }
   const bool is_moved = frame.outcome.IsMoved(services_.options.host);
   if (is_moved) inventory_.MarkMoved(frame.key);
+  if (frame.nonce != 0) EchoNonce(peer, frame);
   if (!frame.needs_ack) return;
   const Outcome known_outcome = FindLaterOutcome(frame);
   // A polling lead takes the acknowledgement for all that this host knows, and its disk may be old.

@@ -95,6 +95,8 @@ class StoredCoflows {
   void ReplayLog();
   // See StatusAckFrame::known_outcome.
   Outcome FindLaterOutcome(const StatusFrame& frame);
+  // See StatusFrame::nonce.
+  void EchoNonce(HostId peer, const StatusFrame& frame);
   // `table` has the facts of frame.absent_receiver.
   void AnswerForAbsentReceiver(HostId peer, OutcomeCheckFrame frame, const FactTable& table);
   void HandleCaughtUp();

@@ -119,6 +119,29 @@ void FactLog::ApplyDeferredErasures() {
   for (const auto& [key, kind] : std::exchange(deferred_erasures_, {})) EraseFacts(key, kind);
 }
 
+void FactLog::RecommitFacts(CoflowKey key, FactKind kind, std::function<void()> callback) {
+  if (group_.GetEpoch() == 0 || !deferred_calls_.empty()) {
+    deferred_calls_.emplace_back([=, this] { RecommitFacts(key, kind, callback); });
+    return;
+  }
+  const FactTable::Map& facts = table_.GetFacts();
+  if (!facts.contains({key, kind, 0}) || GetFencingError()) return;
+  const uint64_t epoch = group_.GetEpoch();
+  std::vector<FactId> ids;
+  const auto end = facts.lower_bound({key, kind, FactId::kAllIndexes});
+  for (auto fact = facts.lower_bound({key, kind, 1}); fact != end && ids.size() < kSliceSize;
+       ++fact) {
+    if (fact->second.version.epoch != epoch) ids.push_back(fact->first);
+  }
+  const bool is_last_slice = ids.size() < kSliceSize;
+  ids.push_back({key, kind, 0});
+  for (const FactId& id : ids) ApplyChange(id, table_.GetCurrentValue(id).value);
+  // A change keeps its version if an election precedes its commit.
+  WaitUntilReplicated(0s, [=, this, callback = std::move(callback)] {
+    is_last_slice && epoch == group_.GetEpoch() ? callback() : RecommitFacts(key, kind, callback);
+  });
+}
+
 void FactLog::ConfirmCurrent(std::function<void()> callback) {
   if (!IsCaughtUp()) return;
   // An idle owner notices a later ballot or a lost witness only when it writes.

@@ -89,6 +89,10 @@ class FactLog final : private WitnessGroup::Delegate {
   void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
   // The same, but it waits only for the witnesses, so it also ends if this host's disk has failed.
   void WaitUntilReplicated(std::optional<Duration> sync_delay, std::function<void()> callback);
+  // Writes the fact with index 0 again, and any other of `key` and `kind` that has an earlier epoch.
+  // Calls `callback` once the witnesses have them all under the current epoch. They then supersede
+  // those of any daemon that was elected before this call, and that daemon must resign.
+  void RecommitFacts(CoflowKey key, FactKind kind, std::function<void()> callback);
   // Calls `callback` once the witnesses have shown that no other daemon has replaced this one. Only
   // then does the absence of a fact mean that it was erased. It can drop `callback`, so the
   // caller's peer must repeat its request.

@@ -74,6 +74,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   const CoflowSpec spec;
   const CoflowKey key;
   HostState host_state;
+  uint64_t requested_nonce = 0;  // The last StatusFrame::nonce for which a commit has started.
 
  private:
   friend class Follower;

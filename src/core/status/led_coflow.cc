@@ -261,7 +261,6 @@ void LedCoflow::DistributeList() {
 void LedCoflow::SendList(HostId receiver, size_t first_index) {
   const std::span<const ListedFlow> flows = list_.GetFlows(receiver);
   if (state_ != LeadState::kRunning || flows.empty() || uncommitted_move_count_ > 0) return;
-  participants_.try_emplace(receiver);
   const NodeServices& services = GetServices();
   const bool is_local = receiver == services.options.host;
   FlowListFrame frame{.spec = spec_,
@@ -271,6 +270,7 @@ void LedCoflow::SendList(HostId receiver, size_t first_index) {
                       .time_left = deadline_ - services.now,
                       .flow_count = static_cast<uint32_t>(flows.size()),
                       .is_sent_by_lead = list_.is_sent_by_lead};
+  participants_[receiver].has_had_list |= frame.incarnation != 0;
   const size_t max_size = is_local ? SIZE_MAX : lead_.transmitter_.GetMaxPlaintextSize(receiver);
   const size_t end = std::min(flows.size(), (first_index / kSliceSize + 1) * kSliceSize);
   for (size_t index = first_index; index < end; index += frame.flows.size()) {
@@ -309,8 +309,23 @@ void LedCoflow::CountReceivers() {
   }
 }
 
+bool LedCoflow::MayHaveOtherManifest(HostId receiver) const {
+  const auto found = participants_.find(receiver);
+  return !IsCurrentLead(GetServices(), spec_) ||
+         (found != participants_.end() && found->second.has_restarted);
+}
+
+bool LedCoflow::VerifyIncarnation(HostId receiver, const HostState& state) {
+  if (!state.can_echo_nonce || !MayHaveOtherManifest(receiver)) return true;
+  Participant& participant = participants_.at(receiver);
+  if (participant.nonce == 0) participant.nonce = GetServices().random() | 1;
+  participant.has_echoed_nonce |= state.nonce == participant.nonce;
+  return participant.has_echoed_nonce;
+}
+
 void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
   const HostState& state = frame.state;
+  bool is_verified = true;
   if (state_ != LeadState::kFinished) {
     if (!state.list_index) ContactReceiver(peer);
     const bool was_ready = IsReady(peer);
@@ -332,7 +347,8 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
                  std::pair{state.revocation_count, state.synced_flow_count});
     if (state.manifest_sum != 0 && state.synced_flow_count == participant.synced_flow_count)
       participant.manifest_sum = state.manifest_sum;
-    if (participant.is_superseded) participant.synced_flow_count = 0;
+    is_verified = VerifyIncarnation(peer, state);
+    if (participant.is_superseded || !is_verified) participant.synced_flow_count = 0;
     is_egress_ready_ |= peer == spec_.lead && state.is_egress_ready;
     if (state_ == LeadState::kRunning && list_.receivers.contains(peer)) {
       unready_count_ -= int{IsReady(peer)} - int{was_ready};
@@ -365,9 +381,9 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
     }
     Decide();
   }
-  if (!frame.query) return;
+  if (!frame.query && is_verified) return;
   StatusFrame response = MakeStatusFrame(peer);
-  if (!IsFlowCountPending(peer)) response.query_time = frame.query->time;
+  if (frame.query && !IsFlowCountPending(peer)) response.query_time = frame.query->time;
   lead_.transmitter_.Post(peer, response);
   if (state.list_index) SendList(peer, *state.list_index);
 }
@@ -388,8 +404,9 @@ void LedCoflow::HandleRestart(HostId peer) {
   if (found == participants_.end() || state_ > LeadState::kRunning) return;
   if (list_.receivers.contains(peer) && IsSynced(peer)) ++unsynced_count_;
   found->second.synced_flow_count = found->second.revocation_count = 0;
-  found->second.manifest_sum = 0;
-  found->second.has_restarted = true;
+  found->second.manifest_sum = found->second.nonce = 0;
+  found->second.has_echoed_nonce = false;
+  found->second.has_restarted = found->second.has_had_list;
   found->second.query_time.reset();
   // The other daemon may still replace the manifest, so only a later incarnation can report one.
   found->second.is_superseded = lead_.peers_.HasReturned(peer);
@@ -553,8 +570,7 @@ void LedCoflow::WriteReceiverFacts() {
     const auto found = participants_.find(receiver);
     const bool is_found = found != participants_.end();
     // This host's own manifest is committed with the success.
-    if (receiver != spec_.lead &&
-        (!IsCurrentLead(GetServices(), spec_) || (is_found && found->second.has_restarted)))
+    if (receiver != spec_.lead && MayHaveOtherManifest(receiver))
       manifests.push_back({receiver, is_found ? found->second.manifest_sum : 0});
   }
   WriteAcceptedManifests(lead_.facts_, key_, manifests);
@@ -683,9 +699,11 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   // An earlier incarnation may have announced the ending before any watch started.
   if (announced_.HasEnded())
     frame.time_since_end = end_time_ ? services.now - *end_time_ : kMaxTimeout;
-  if (const auto found = participants_.find(host);
-      found != participants_.end() && found->second.is_watching && !IsFlowCountPending(host)) {
-    frame.query_time = found->second.query_time;
+  if (const auto found = participants_.find(host); found != participants_.end()) {
+    const Participant& participant = found->second;
+    if (participant.is_watching && !IsFlowCountPending(host))
+      frame.query_time = participant.query_time;
+    if (!participant.has_echoed_nonce && !decided_.IsFinal(spec_)) frame.nonce = participant.nonce;
   }
   // A count of 0 makes the host release its flows, so it must hold however late the frame arrives.
   const bool is_moved = std::ranges::any_of(

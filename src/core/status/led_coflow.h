@@ -99,7 +99,10 @@ class LedCoflow {
     uint32_t revocation_count = 0;
     uint32_t assigned_flow_count = 0;
     uint64_t manifest_sum = 0;
-    bool has_restarted = false;
+    uint64_t nonce = 0;  // See StatusFrame.
+    bool has_echoed_nonce = false;
+    bool has_had_list = false;   // In any incarnation.
+    bool has_restarted = false;  // Since then.
     bool is_watching = false;
     bool is_superseded = false;  // Another daemon with its id has had the list since.
     bool is_ready = false;       // Its ingress port agrees to admission.
@@ -114,6 +117,10 @@ class LedCoflow {
   [[nodiscard]] uint32_t GetUnrecordedMoveMask(HostId receiver) const;
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
+  // Whether an incarnation of `receiver` other than the current one can have sealed a manifest.
+  [[nodiscard]] bool MayHaveOtherManifest(HostId receiver) const;
+  // Returns false while the sender of `state` may be a replaced daemon; see StatusFrame::nonce.
+  bool VerifyIncarnation(HostId receiver, const HostState& state);
   void CommitResumption();
   void AdoptReportedEnding();
   // After a success: 0 for a host that receives nothing, and the count of the target of a move.
