@@ -100,6 +100,9 @@ struct ManifestDigest {
   }
 };
 
+// The AcceptedManifest::sum of a lead that has lost it, and has adopted the success from a report.
+inline constexpr uint64_t kLostManifestSum = 1;
+
 // FactKind::kLead, index 65536 + receiver / 32, as a std::vector.
 struct AcceptedManifest {
   HostId receiver = kUnknownHost;
@@ -118,6 +121,7 @@ enum class Quarantine : uint8_t {
   kOtherReceiver,  // The directory was another host's.
   kAbsent,         // A later directory lacked the flows, and may be from after their release.
   kOtherAttempts,  // The success has accepted a later manifest, which is lost.
+  kUnverified,     // It may have done so; see kLostManifestSum.
 };
 
 // The ReceiverFact::legacy_sequence of a coflow that its lead has resumed, and that no converted
@@ -165,7 +169,7 @@ struct ReceiverFact {
     if (is_present(has_suffix)) codec(quarantine);
     if (is_present(legacy_sequence > 0 || has_expired_unsealed)) codec(legacy_sequence);
     if (is_present(has_expired_unsealed)) codec(has_expired_unsealed);
-    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kOtherAttempts);
+    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kUnverified);
   }
 };
 

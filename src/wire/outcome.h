@@ -23,6 +23,8 @@ struct Outcome {
   // The hosts whose flows the job gave to others, in the order of the moves. A success names all of
   // them, because it does not accept their manifests.
   std::vector<HostId> moved_receivers;
+  // A part of a success: a receiver can have sealed other attempts before those that were accepted.
+  bool may_have_other_manifests = false;
 
   bool operator==(const Outcome&) const = default;
 
@@ -52,7 +54,7 @@ struct Outcome {
   }
   // The statuses and the moves, without the sender's opinion of the lead.
   [[nodiscard]] Outcome GetStatuses() const {
-    return {decision, ending, miss_reason, finished_late, false, false, moved_receivers};
+    return {decision, ending, miss_reason, finished_late, false, false, moved_receivers, may_have_other_manifests};
   }
 
   // Returns true if anything changed.
@@ -62,6 +64,9 @@ struct Outcome {
     if (!HasEnded()) ending = other.ending;
     miss_reason = std::max(miss_reason, other.miss_reason);
     finished_late |= other.finished_late;
+    // Release 0.5.0 drops it, and its acknowledgement must still cover the success.
+    if (IsSuccess() && !before.IsSuccess())
+      may_have_other_manifests = other.may_have_other_manifests;
     is_lead_lost |= other.is_lead_lost;
     is_unknown |= other.is_unknown;
     if (other.moved_receivers.size() > moved_receivers.size())
@@ -76,7 +81,7 @@ struct Outcome {
                     (HasEnded() ? static_cast<uint32_t>(ending) - 2 : 0) << 2 |
                     static_cast<uint32_t>(miss_reason) << 4 | uint32_t{finished_late} << 7 |
                     uint32_t{is_lead_lost} << 8 | uint32_t{is_unknown} << 9 |
-                    uint32_t{!moved_receivers.empty()} << 10;
+                    uint32_t{!moved_receivers.empty()} << 10 | uint32_t{may_have_other_manifests} << 11;
     codec(bits);
     if ((bits & 1 << 10) != 0) codec(moved_receivers);
     if constexpr (Codec::kIsDecoder) {
@@ -87,6 +92,7 @@ struct Outcome {
       finished_late = (bits & 1 << 7) != 0;
       is_lead_lost = (bits & 1 << 8) != 0;
       is_unknown = (bits & 1 << 9) != 0;
+      may_have_other_manifests = (bits & 1 << 11) != 0;
       codec.Require(decision <= Status::kDemoted && ending <= Status::kMissed &&
                     miss_reason <= MissReason::kRefused && moved_receivers.size() <= kMaxMoveCount);
     }

@@ -200,5 +200,67 @@ TEST_F(RestoredLeadTest, RestoredReceiverDoesNotDeliverAReplacedAttemptAsComplet
   }
 }
 
+TEST_F(RestoredLeadTest, ListedSenderReportsTheSuccess) {
+  OpenAndBackUp();
+  for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, kFlowBytes);
+  cluster->RunFor(3s);
+  ASSERT_EQ(GetStatus(), Status::kComplete);
+  for (const HostId host : {4, 5}) GetHost(host).Kill();
+  RestoreBackups();
+  cluster->RunFor(40s);
+  EXPECT_EQ(GetStatus(), Status::kComplete);
+}
+
+// Only host 8 keeps the success. Hosts 9 and 10 send different attempts to host 4.
+TEST_F(RestoredLeadTest, AdoptedSuccessDoesNotAcceptAManifestThatMayHaveBeenReplaced) {
+  for (const bool is_replaced : {false, true}) {
+    SCOPED_TRACE(is_replaced);
+    StartCluster(11);
+    coflow = Create(0, {.timeout = 60s, .flows = {{0, 4, 9}, {1, 8, 10}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], kFlowBytes);
+    cluster->RunFor(3s);
+    for (HostId host = 0; host < 8; ++host)
+      backups[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+    GetHost(9).LosePower();
+    if (is_replaced) Restart(4, /*wipe_disk=*/true);
+    Send(coflow, {0, 4, 10}, kFlowBytes + 1);
+    ASSERT_EQ(GetError(Send(coflow, coflow.flows[1], kFlowBytes)), std::nullopt);
+    cluster->RunFor(3s);
+    RestoreBackups();
+    ASSERT_EQ(GetStatus(), Status::kComplete);
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})),
+                is_replaced ? std::optional(ErrorCode::kOutcomeUnknown) : std::nullopt);
+      cluster->RunFor(3s);
+      Restart(4);
+    }
+    const ReadRequest read{.spec = coflow.spec, .allow_unknown_status = true};
+    EXPECT_EQ(GetError(GetHost(4).Submit(read)), std::nullopt);
+    EXPECT_EQ(GetError(GetHost(8).Submit(ReadRequest{coflow.spec})), std::nullopt);
+  }
+}
+
+TEST_F(RestoredLeadTest, ReplacedAttemptOfAShortCoflowIsNotDeliveredAsComplete) {
+  for (const uint64_t second_size : {kFlowBytes, kFlowBytes + 1}) {
+    SCOPED_TRACE(second_size);
+    StartCluster(10);
+    coflow = Create(0, {.timeout = 1s, .flows = {{0, 4, 8}, {1, 1, 9}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], kFlowBytes);
+    cluster->RunFor(200ms);
+    for (const HostId host : {4, 5, 6, 7})
+      backups[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+    GetHost(8).LosePower();
+    Restart(4, /*wipe_disk=*/true);
+    Send(coflow, coflow.flows[1], kFlowBytes);
+    ASSERT_EQ(GetError(Send(coflow, {0, 4, 9}, second_size)), std::nullopt);
+    cluster->RunFor(3s);
+    RestoreBackups();
+    EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})),
+              second_size != kFlowBytes ? std::optional(ErrorCode::kDataLoss) : std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

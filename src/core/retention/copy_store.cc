@@ -325,7 +325,19 @@ void CopyStore::EraseCopyIfOlder(const CopyId& id, Time time) {
 
 void CopyStore::HandleReceipt(HostId receiver, const ReceiptFrame& frame) {
   if (frame.is_released) return EraseCopy({frame.key, receiver, frame.flow_id, frame.checksum});
-  if (CopySet* set = FindSet(frame.key, receiver)) set->outcome.Merge(frame.outcome);
+  if (CopySet* set = FindSet(frame.key, receiver)) {
+    set->outcome.Merge(frame.outcome);
+    set->has_success_receipt |= frame.outcome.IsSuccess();
+  }
+}
+
+Outcome CopyStore::FindSuccess(CoflowKey key) const {
+  if (const auto coflow = sets_.find(key); coflow != sets_.end()) {
+    for (const auto& [receiver, set] : coflow->second) {
+      if (set.has_success_receipt) return set.outcome.GetStatuses();
+    }
+  }
+  return {};
 }
 
 // The receivers take turns, so that each gets one heartbeat in an interval.

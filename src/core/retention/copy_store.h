@@ -132,6 +132,8 @@ class CopyStore {
   [[nodiscard]] Result<> CheckRoom(const CopyId& id, uint32_t uid, uint64_t size);
   // The size of a held or reserved copy of the same flow for another receiver.
   [[nodiscard]] std::optional<uint64_t> FindSizeForOtherReceiver(const CopyId& id) const;
+  // The success that a Receipt has brought to this incarnation, or an empty outcome.
+  [[nodiscard]] Outcome FindSuccess(CoflowKey key) const;
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return sets_.contains(key); }
   [[nodiscard]] size_t GetCoflowCount() const { return sets_.size(); }
   void Describe(CoflowListing& listing) const;
@@ -151,7 +153,8 @@ class CopyStore {
     CopySet(CopyStore& store, CoflowKey key, HostId receiver, const CoflowSpec& coflow_spec);
 
     CoflowSpec spec;
-    Outcome outcome;                                            // Only for listings.
+    Outcome outcome;
+    bool has_success_receipt = false;  // Otherwise `outcome` can lack the moves.
     absl::btree_map<std::pair<FlowId, uint64_t>, Copy> copies;  // By flow id and checksum.
     uint64_t total_size = 0;
     Time change_time;  // Of the last new or renewed copy.

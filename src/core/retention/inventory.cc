@@ -20,6 +20,13 @@ Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine) {
                      spec.id)
         .value();
   }
+  if (quarantine == Quarantine::kUnverified) {
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "coflow {} has succeeded, but lead {} and its witnesses have lost the record "
+                     "of the accepted attempts; allow_unknown_status reads those that this host has",
+                     spec.id, spec.lead)
+        .value();
+  }
   if (quarantine == Quarantine::kAbsent) {
     return MakeError(ErrorCode::kOutcomeUnknown,
                      "coflow {} may have been released after a rollback, because a data directory "
@@ -323,8 +330,10 @@ bool Inventory::RestoreAcceptedManifest(Holding& holding, uint64_t accepted_sum)
 
 void Inventory::CheckAcceptedManifest(CoflowKey key, uint64_t accepted_sum) {
   Holding* holding = accepted_sum == 0 ? nullptr : FindHolding(key);
-  if (holding != nullptr && holding->was_sealed && holding->digest.sum != accepted_sum)
-    SetQuarantine(*holding, Quarantine::kOtherAttempts);
+  if (holding == nullptr || !holding->was_sealed || holding->digest.sum == accepted_sum) return;
+  if (accepted_sum != kLostManifestSum) return SetQuarantine(*holding, Quarantine::kOtherAttempts);
+  if (!holding->outcome.IsSuccess() && holding->quarantine == Quarantine::kNone)
+    SetQuarantine(*holding, Quarantine::kUnverified);
 }
 
 void Inventory::DeferRetention(Holding& holding, Time start_time) {

@@ -50,7 +50,7 @@ struct Holding {
   }
   // Whether a success accepts the attempts of the manifest.
   [[nodiscard]] bool HasAcceptableManifest() const {
-    return was_sealed && quarantine != Quarantine::kOtherAttempts;
+    return was_sealed && quarantine != Quarantine::kOtherAttempts && quarantine != Quarantine::kUnverified;
   }
   // Whether the flows must have second copies.
   [[nodiscard]] bool NeedsCopies() const {
@@ -164,7 +164,8 @@ class Inventory {
   // Seals an open holding with its removed_flows, if that yields `accepted_sum`. A lead that has
   // restarted can accept the manifest of a daemon that this one has replaced. Returns true if so.
   bool RestoreAcceptedManifest(Holding& holding, uint64_t accepted_sum);
-  // Quarantines a sealed holding whose digest differs from `accepted_sum`, unless that is 0.
+  // Quarantines a sealed holding whose digest differs from `accepted_sum`, unless that is 0. With
+  // kLostManifestSum, it quarantines one that has not recorded the success.
   void CheckAcceptedManifest(CoflowKey key, uint64_t accepted_sum);
   // The retention of `holding` starts no earlier than `start_time`.
   void DeferRetention(Holding& holding, Time start_time);

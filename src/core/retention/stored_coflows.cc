@@ -208,6 +208,7 @@ Outcome StoredCoflows::FindLaterOutcome(const StatusFrame& frame) {
   Outcome outcome = view != nullptr ? view->GetOutcome().GetStatuses() : Outcome{};
   if (const auto fact = facts_.ReadFact<ReceiverFact>({frame.key, FactKind::kReceiver, 0}))
     outcome.Merge(fact->outcome.GetStatuses());
+  outcome.Merge(copies_.FindSuccess(frame.key));
   return frame.outcome.Covers(outcome) ? Outcome{} : outcome;
 }
 

@@ -134,10 +134,10 @@ void CoflowView::MergeOutcome(const Outcome& outcome, std::optional<Duration> ti
 
 // A final outcome ends the queries, and only the lead's own frame has this host's flow_count. A
 // Read needs that after the success of a bulk coflow, on a host that receives nothing, and after a
-// miss, on a host to which flows were moved.
+// miss, on a host to which flows were moved. The same holds for manifest_sum.
 void CoflowView::MergeRelayedOutcome(const Outcome& outcome) {
   const bool needs_lead = outcome.IsSuccess()
-                              ? IsBulk(spec)
+                              ? IsBulk(spec) || outcome.may_have_other_manifests
                               : outcome.IsFinal(spec) && !outcome.moved_receivers.empty();
   MergeOutcome(
       needs_lead ? Outcome{.decision = outcome.decision, .moved_receivers = outcome.moved_receivers}

@@ -474,9 +474,11 @@ void LedCoflow::Decide() {
   if (now >= (is_synced ? deadline_ : cutoff)) DecideMissed(MissReason::kDeadline);
   if (now >= late_cutoff) DecideMissed(MissReason::kFlowFailed);
   if (is_synced) {
+    const auto has_restarted = [&](const auto& entry) { return MayHaveOtherManifest(entry.first); };
     ApplyDecision({.decision = Status::kAdmitted,
                    .ending = Status::kComplete,
-                   .finished_late = decided_.HasEnded()});
+                   .finished_late = decided_.HasEnded(),
+                   .may_have_other_manifests = !spec_.recomputable && std::ranges::any_of(list_.receivers, has_restarted)});
   }
   if (decided_.IsFinal(spec_)) return;
 
@@ -564,14 +566,18 @@ void LedCoflow::WriteReceiverFacts() {
     lead_.facts_.WriteFact(id, std::exchange(hosts, {}));
     ++id.index;
   }
-  if (!CanResume(spec_)) return;
   std::vector<AcceptedManifest> manifests;
   for (const auto& [receiver, flows] : list_.receivers) {
     const auto found = participants_.find(receiver);
     const bool is_found = found != participants_.end();
-    // This host's own manifest is committed with the success.
-    if (receiver != spec_.lead && MayHaveOtherManifest(receiver))
+    if (reported_.IsSuccess()) {
+      // The success precedes the lists and the Reports of this incarnation.
+      if (reported_.may_have_other_manifests || (is_found && found->second.has_had_list))
+        manifests.push_back({receiver, kLostManifestSum});
+    } else if (receiver != spec_.lead && MayHaveOtherManifest(receiver)) {
+      // This host's own manifest is committed with the success.
       manifests.push_back({receiver, is_found ? found->second.manifest_sum : 0});
+    }
   }
   WriteAcceptedManifests(lead_.facts_, key_, manifests);
 }
@@ -714,7 +720,7 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
       frame.flow_count = list_.receivers.empty() ? spec_.flow_count : list_.GetFlows(host).size();
   } else if (announced_.IsSuccess()) {
     frame.flow_count = GetFinalFlowCount(host);
-    if (CanResume(spec_))
+    if (CanResume(spec_) || announced_.may_have_other_manifests)
       frame.manifest_sum = FindAcceptedManifestSum(lead_.facts_.GetTable(), key_, host);
   } else if (is_moved && uncommitted_move_count_ == 0 && state_ == LeadState::kRunning) {
     frame.flow_count = list_.GetFlows(host).size();

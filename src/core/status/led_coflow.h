@@ -26,7 +26,7 @@ namespace coflow {
 class Lead;
 
 enum class LeadState : uint8_t {
-  kPolling,     // This incarnation asks the receivers what an earlier one has announced.
+  kPolling,     // This incarnation asks the listed hosts what an earlier one has announced.
   kResuming,    // This incarnation is committing its own version of an earlier one's fact.
   kUnopened,    // The flow list is not known yet.
   kRunning,     // Receivers get their lists, and their reports count.
@@ -179,7 +179,7 @@ class LedCoflow {
   Outcome decided_;
   Outcome announced_;
   Outcome reported_;                          // See MergeReportedOutcome.
-  absl::btree_set<HostId> polled_receivers_;  // That have not responded.
+  absl::btree_set<HostId> polled_hosts_;  // That have not responded.
   bool is_acknowledged_ = false;              // See LeadFact.
   bool is_demotion_announced_ = false;        // See LeadFact.
 

@@ -15,26 +15,32 @@ void LedCoflow::PollReceivers() {
   if (deadline_ > services.now) span = std::min(span, deadline_ - services.now);
   const Time expiry = services.now + span / kTimeoutDivisor;
   timer_.Set(expiry);
-  for (const auto& [receiver, flows] : list_.receivers) polled_receivers_.insert(receiver);
-  for (const ReceiverMove move : moves_) {
-    if (services.options.membership->Contains(move.from)) polled_receivers_.insert(move.from);
+  for (const auto& [receiver, flows] : list_.receivers) {
+    polled_hosts_.insert(receiver);
+    for (const ListedFlow& flow : flows) {
+      if (flow.sender != spec_.lead && services.options.membership->Contains(flow.sender))
+        polled_hosts_.insert(flow.sender);
+    }
   }
-  for (const HostId receiver : polled_receivers_)
-    lead_.announcer_.AnnounceStatus(receiver, MakeStatusFrame(receiver), {.expiry = expiry});
-  if (polled_receivers_.empty()) CommitResumption();
+  for (const ReceiverMove move : moves_) {
+    if (services.options.membership->Contains(move.from)) polled_hosts_.insert(move.from);
+  }
+  for (const HostId host : polled_hosts_)
+    lead_.announcer_.AnnounceStatus(host, MakeStatusFrame(host), {.expiry = expiry});
+  if (polled_hosts_.empty()) CommitResumption();
 }
 
 void LedCoflow::HandleAck(HostId peer, const StatusAckFrame& frame) {
   if (frame.is_move_committed) HandleRecordedMove(peer);
   MergeReportedOutcome(frame.known_outcome);
-  if (polled_receivers_.erase(peer) > 0 && polled_receivers_.empty()) CommitResumption();
+  if (polled_hosts_.erase(peer) > 0 && polled_hosts_.empty()) CommitResumption();
 }
 
 // The new version supersedes any decision that the earlier incarnation left uncommitted.
 void LedCoflow::CommitResumption() {
   SetState(state_, LeadState::kResuming);
   timer_.Stop();
-  polled_receivers_.clear();
+  polled_hosts_.clear();
   ScheduleDeadlineCorrection();
   decided_.Merge({.decision = reported_.decision});
   decided_.Merge({.decision = Status::kDemoted});
@@ -52,7 +58,7 @@ void LedCoflow::CommitResumption() {
 void LedCoflow::MergeReportedOutcome(const Outcome& outcome) {
   if (IsCurrentLead(GetServices(), spec_) || !reported_.Merge(outcome.GetStatuses())) return;
   // A demotion must not wait for a receiver that is catching up.
-  if (state_ == LeadState::kPolling && reported_.IsDemoted() && !polled_receivers_.empty()) {
+  if (state_ == LeadState::kPolling && reported_.IsDemoted() && !polled_hosts_.empty()) {
     for (const auto& [receiver, flows] : list_.receivers) {
       lead_.announcer_.AnnounceStatus(receiver, {key_, {.decision = Status::kDemoted}},
                                       {.expiry = timer_.GetTime()});
