@@ -54,7 +54,8 @@ struct Outcome {
   }
   // The statuses and the moves, without the sender's opinion of the lead.
   [[nodiscard]] Outcome GetStatuses() const {
-    return {decision, ending, miss_reason, finished_late, false, false, moved_receivers, may_have_other_manifests};
+    return {decision, ending, miss_reason,     finished_late,
+            false,    false,  moved_receivers, may_have_other_manifests};
   }
 
   // Returns true if anything changed.
@@ -81,7 +82,8 @@ struct Outcome {
                     (HasEnded() ? static_cast<uint32_t>(ending) - 2 : 0) << 2 |
                     static_cast<uint32_t>(miss_reason) << 4 | uint32_t{finished_late} << 7 |
                     uint32_t{is_lead_lost} << 8 | uint32_t{is_unknown} << 9 |
-                    uint32_t{!moved_receivers.empty()} << 10 | uint32_t{may_have_other_manifests} << 11;
+                    uint32_t{!moved_receivers.empty()} << 10 |
+                    uint32_t{may_have_other_manifests} << 11;
     codec(bits);
     if ((bits & 1 << 10) != 0) codec(moved_receivers);
     if constexpr (Codec::kIsDecoder) {

@@ -197,5 +197,49 @@ TEST_F(LostCommitTest, WitnessThatReturnsAfterTheCatchUpRestoresARelease) {
   }
 }
 
+TEST_F(LostCommitTest, WitnessThatWasRemovedDuringARestoreErasesNoLaterCoflow) {
+  StartCluster(4);
+  sender = 1;
+  StoreCoflow();
+  cluster->RunFor(3s);
+  const Snapshots snapshots = TakeSnapshots({0, 1, 2});
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    Restart(0);
+    cluster->RunFor(3s);
+  }
+  GetHost(3).Kill();
+  cluster->SetMembers({3}, false);
+  RestoreTogether(snapshots);
+  cluster->RunFor(3s);
+  const Coflow coflow = StoreCoflow();
+  AddHosts({3});
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetReadError(coflow), std::nullopt);
+  Restart(0);
+  EXPECT_EQ(GetReadError(coflow), std::nullopt);
+}
+
+// After the loss of all disks, host 0 records the release in a new history.
+TEST_F(LostCommitTest, DiskOfAnEarlierHistoryUndoesNoRelease) {
+  for (const bool is_released : {false, true}) {
+    SCOPED_TRACE(is_released);
+    StartCluster(4);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(3s);
+    const Snapshots snapshots = TakeSnapshots({0});
+    for (const HostId host : {0, 1, 2, 3}) LoseHost(host);
+    StartHosts({0, 1, 2, 3});
+    cluster->RunFor(3s);
+    StoreCoflow();
+    if (is_released) {
+      ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+    }
+    cluster->RunFor(3s);
+    RestoreTogether(snapshots);
+    EXPECT_EQ(GetReadError(coflow),
+              is_released ? std::optional(ErrorCode::kNotFound) : std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -211,6 +211,17 @@ TEST_F(RestoredLeadTest, ListedSenderReportsTheSuccess) {
   EXPECT_EQ(GetStatus(), Status::kComplete);
 }
 
+TEST_F(RestoredLeadTest, ListedSenderReportsTheCancellation) {
+  OpenAndBackUp();
+  Send(coflow, coflow.flows[0], kFlowBytes);
+  cluster->RunFor(1s);
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  cluster->RunFor(1s);
+  for (const HostId host : {4, 5}) GetHost(host).Kill();
+  RestoreBackups();
+  EXPECT_EQ(GetStatus(), Status::kMissed);
+}
+
 // Only host 8 keeps the success. Hosts 9 and 10 send different attempts to host 4.
 TEST_F(RestoredLeadTest, AdoptedSuccessDoesNotAcceptAManifestThatMayHaveBeenReplaced) {
   for (const bool is_replaced : {false, true}) {

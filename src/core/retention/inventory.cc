@@ -21,10 +21,11 @@ Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine) {
         .value();
   }
   if (quarantine == Quarantine::kUnverified) {
-    return MakeError(ErrorCode::kOutcomeUnknown,
-                     "coflow {} has succeeded, but lead {} and its witnesses have lost the record "
-                     "of the accepted attempts; allow_unknown_status reads those that this host has",
-                     spec.id, spec.lead)
+    return MakeError(
+               ErrorCode::kOutcomeUnknown,
+               "coflow {} has succeeded, but lead {} and its witnesses have lost the record "
+               "of the accepted attempts; allow_unknown_status reads those that this host has",
+               spec.id, spec.lead)
         .value();
   }
   if (quarantine == Quarantine::kAbsent) {

@@ -50,7 +50,8 @@ struct Holding {
   }
   // Whether a success accepts the attempts of the manifest.
   [[nodiscard]] bool HasAcceptableManifest() const {
-    return was_sealed && quarantine != Quarantine::kOtherAttempts && quarantine != Quarantine::kUnverified;
+    return was_sealed && quarantine != Quarantine::kOtherAttempts &&
+           quarantine != Quarantine::kUnverified;
   }
   // Whether the flows must have second copies.
   [[nodiscard]] bool NeedsCopies() const {

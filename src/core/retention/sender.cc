@@ -33,6 +33,15 @@ void Sender::RememberOutcome(CoflowKey key, const Outcome& outcome) {
   recent_outcomes_[0][key].Merge(outcome);
 }
 
+Outcome Sender::FindRecentMiss(CoflowKey key) const {
+  Outcome outcome;
+  for (const auto& outcomes : recent_outcomes_) {
+    if (const auto found = outcomes.find(key); found != outcomes.end())
+      outcome.Merge(found->second);
+  }
+  return outcome.ending == Status::kMissed ? outcome.GetStatuses() : Outcome{};
+}
+
 Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendRequest& request) {
   const auto found = coflows_.find(key);
   SentFlow* const flow =

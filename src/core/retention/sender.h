@@ -50,6 +50,8 @@ class Sender {
   // Fails the Sends of that attempt, if this host has any.
   void FailFlow(const CopyId& id, const Error& cause);
 
+  // The miss of a coflow whose Sends have ended, or an empty outcome.
+  [[nodiscard]] Outcome FindRecentMiss(CoflowKey key) const;
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return coflows_.contains(key); }
   void Describe(CoflowListing& listing) const;
   [[nodiscard]] size_t GetSendingCount() const { return coflows_.size(); }

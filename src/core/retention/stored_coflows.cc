@@ -31,6 +31,10 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
            .on_clock_change = [this] { lead_.HandleClockChange(); },
            .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); },
+           .on_replaced_fact =
+               [this](const FactChange& fact) {
+                 release_adopter_.AddFact(fact, /*is_other_history=*/true);
+               },
            .on_first_epoch = [this] { receiver_.HandleElection(); }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
@@ -209,6 +213,7 @@ Outcome StoredCoflows::FindLaterOutcome(const StatusFrame& frame) {
   if (const auto fact = facts_.ReadFact<ReceiverFact>({frame.key, FactKind::kReceiver, 0}))
     outcome.Merge(fact->outcome.GetStatuses());
   outcome.Merge(copies_.FindSuccess(frame.key));
+  if (!outcome.HasEnded()) outcome.Merge(sender_.FindRecentMiss(frame.key));
   return frame.outcome.Covers(outcome) ? Outcome{} : outcome;
 }
 

@@ -138,7 +138,7 @@ void FactLog::RecommitFacts(CoflowKey key, FactKind kind, std::function<void()> 
   for (const FactId& id : ids) ApplyChange(id, table_.GetCurrentValue(id).value);
   // A change keeps its version if an election precedes its commit.
   WaitUntilReplicated(0s, [=, this, callback = std::move(callback)] {
-    is_last_slice && epoch == group_.GetEpoch() ? callback() : RecommitFacts(key, kind, callback);
+    is_last_slice&& epoch == group_.GetEpoch() ? callback() : RecommitFacts(key, kind, callback);
   });
 }
 
@@ -278,7 +278,11 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
       continue;
     }
     differing_ids_.insert(change.id);
-    if (claims_.contains({change.id.key, change.id.kind})) continue;
+    if (claims_.contains({change.id.key, change.id.kind})) {
+      if (!group_.GetWitnessSet().lineage.merging_histories.empty())
+        callbacks_.on_replaced_fact(change);
+      continue;
+    }
     if (table_.MergeFact(change, GetErasedVersion(change.id, link), watermark))
       last_merged_id = std::max(last_merged_id.value_or(change.id), change.id);
   }

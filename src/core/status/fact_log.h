@@ -35,6 +35,8 @@ class FactLog final : private WitnessGroup::Delegate {
     std::function<void()> on_clock_change;
     // Gets each differing fact of a replica that is compared after the merge.
     std::function<void(const FactChange&)> on_unmerged_fact;
+    // Gets each fact of a joined history that a fact of this host's earlier history replaces.
+    std::function<void(const FactChange&)> on_replaced_fact;
     std::function<void()> on_first_epoch;  // Of this incarnation in each history.
   };
 
@@ -89,9 +91,9 @@ class FactLog final : private WitnessGroup::Delegate {
   void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
   // The same, but it waits only for the witnesses, so it also ends if this host's disk has failed.
   void WaitUntilReplicated(std::optional<Duration> sync_delay, std::function<void()> callback);
-  // Writes the fact with index 0 again, and any other of `key` and `kind` that has an earlier epoch.
-  // Calls `callback` once the witnesses have them all under the current epoch. They then supersede
-  // those of any daemon that was elected before this call, and that daemon must resign.
+  // Writes the fact with index 0 again, and any other of `key` and `kind` that has an earlier
+  // epoch. Calls `callback` once the witnesses have them all under the current epoch. They then
+  // supersede those of any daemon that was elected before this call, and that daemon must resign.
   void RecommitFacts(CoflowKey key, FactKind kind, std::function<void()> callback);
   // Calls `callback` once the witnesses have shown that no other daemon has replaced this one. Only
   // then does the absence of a fact mean that it was erased. It can drop `callback`, so the

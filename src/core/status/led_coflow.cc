@@ -478,7 +478,8 @@ void LedCoflow::Decide() {
     ApplyDecision({.decision = Status::kAdmitted,
                    .ending = Status::kComplete,
                    .finished_late = decided_.HasEnded(),
-                   .may_have_other_manifests = !spec_.recomputable && std::ranges::any_of(list_.receivers, has_restarted)});
+                   .may_have_other_manifests =
+                       !spec_.recomputable && std::ranges::any_of(list_.receivers, has_restarted)});
   }
   if (decided_.IsFinal(spec_)) return;
 

@@ -178,10 +178,10 @@ class LedCoflow {
   Time deadline_;
   Outcome decided_;
   Outcome announced_;
-  Outcome reported_;                          // See MergeReportedOutcome.
+  Outcome reported_;                      // See MergeReportedOutcome.
   absl::btree_set<HostId> polled_hosts_;  // That have not responded.
-  bool is_acknowledged_ = false;              // See LeadFact.
-  bool is_demotion_announced_ = false;        // See LeadFact.
+  bool is_acknowledged_ = false;          // See LeadFact.
+  bool is_demotion_announced_ = false;    // See LeadFact.
 
   FlowList list_;  // After a success it names only the receivers.
   std::vector<ReceiverMove> moves_;

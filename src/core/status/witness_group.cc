@@ -78,13 +78,16 @@ bool WitnessGroup::HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
   });
 }
 
+bool WitnessGroup::HasUnwaivedMajority(const std::vector<HostId>& hosts) const {
+  return 2 * std::ranges::count_if(hosts, [&](HostId host) { return !IsVoteWaived(host); }) >
+         std::ssize(hosts);
+}
+
 // Only a whole majority of the voters leads to every later set. Without one, any host may have a
 // later set.
 bool WitnessGroup::NeedsMoreSearchResponses() const {
   const auto has_quorum = [&](const Voters& voters) {
-    const std::vector<HostId> hosts = ListVoters(voters);
-    return 2 * std::ranges::count_if(hosts, [&](HostId host) { return !IsVoteWaived(host); }) >
-           std::ssize(hosts);
+    return HasUnwaivedMajority(ListVoters(voters));
   };
   return search_ && epoch_ == 0 && !HoldsForBothSides(GetWitnessSet(), has_quorum) &&
          !search_->HasAllResponses();

@@ -145,6 +145,7 @@ class WitnessGroup {
   // Whether `host` can be a voter now.
   [[nodiscard]] bool IsEligible(HostId host) const;
   [[nodiscard]] bool IsVoteWaived(HostId host) const;
+  [[nodiscard]] bool HasUnwaivedMajority(const std::vector<HostId>& hosts) const;
   [[nodiscard]] const WitnessLink* FindLink(HostId host) const;
   WitnessLink* FindLink(HostId host);
   [[nodiscard]] bool HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,

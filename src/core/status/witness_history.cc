@@ -133,10 +133,15 @@ void WitnessGroup::RaiseEpoch() {
   const auto get_vote = [&](HostId host) {
     const bool lacks_set =
         search_ && search_->HasResponded(host) && !informed_hosts_.contains(host);
-    return lacks_set ? Vote::kNo : Vote::kYes;
+    return lacks_set || IsVoteWaived(host) ? Vote::kNo : Vote::kYes;
+  };
+  // With a majority left, the election needs the same votes as if the waived hosts were silent.
+  const auto needs_majority = [&](const Voters& voters) {
+    return HasUnwaivedMajority(voters.witnesses) && HasUnwaivedMajority(ListVoters(voters));
   };
   if (!IsOwner() || GetWitnesses().empty() ||
-      std::ranges::any_of(GetWitnesses(), std::bind_front(&WitnessGroup::IsVoteWaived, this)) ||
+      (std::ranges::any_of(GetWitnesses(), std::bind_front(&WitnessGroup::IsVoteWaived, this)) &&
+       !HoldsForBothSides(GetWitnessSet(), needs_majority)) ||
       !HasQuorum(Quorum::kWrite, GetWitnesses(), get_vote)) {
     return;
   }
