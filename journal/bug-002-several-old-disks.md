@@ -1,7 +1,7 @@
 # K2: Several lost or restored disks undo releases and decisions
 
 Status: partly fixed
-Remaining: A release is still undone if the host and all its responding witnesses have lost it, and an outcome if no responding receiver or watcher still knows it.
+Remaining: A release is still undone if the host and all its responding witnesses have lost it, and an outcome if no responding receiver, listed sender or watcher still knows it.
 
 **Found by** the `many-disks` campaign of the simulator.
 
@@ -13,8 +13,9 @@ Remaining: A release is still undone if the host and all its responding witnesse
 Without the campaign's exemption of `P2/conflict`, that lowered the failing seeds of 1 to 600 from 16 to 12. Those 12 were not all
 diagnosed. Seeds 1123 and 88130477 pass, but other changes have altered their runs.
 
-A resuming lead also polls its receivers before it decides anything, and adopts the decision and the outcome that they, or any host's Report, name.
-A receiver that is catching up does not acknowledge that poll, unless it already knows more than the lead (seed 2842).
+A resuming lead also polls its receivers and listed senders before it decides anything, and adopts the decision and the outcome that they, or any host's Report, name.
+A receiver that is catching up does not acknowledge that poll, unless it already knows more than the lead (seed 2842). A sender names a
+success while it holds a copy, and a miss while that is among its last 4,096; it keeps both only in memory.
 
 An owner adopts the releases of a witness that it compares only after its catch-up, and has a replaced witness keep its replica until then.
 That shortens the wrong answer, but cannot prevent it. It adopts only records of the same attempts, and never the mere absence of a fact.
@@ -27,9 +28,8 @@ That shortens the wrong answer, but cannot prevent it. It adopts only records of
 | The other hosts have forgotten the coflow, `retry_period` after its release | Their state is that of hosts that never got its list or flows. |
 | The holder has no copy of a flow whose release is undone | The same holds if the flow is unreleased and the holder has lost its disk. This is then the last copy. |
 | Witnesses of a cluster of two or three are empty | Inside the fault model, one can have lost its disk while the other was never filled. |
-| A restored receiver has a replaced manifest, and the success has no digest (K917) | The lead of a short coflow records none, and a lead that adopts a success has lost it. |
-| Only senders still know the success (seed 217 at commit bc1f499) | A resuming lead polls no senders, and one whose `Send` has ended sends no Report. Polling the listed senders was not tried. |
-| A disk from after the backups returns, and the wall clock has not raised the epoch (K903) | Its watermark looks like that of a daemon that has replaced the owner, so it erases later facts. |
+| Only a sender that `Open` did not list, or the job of one that has restarted, still knows the outcome | Any host can be the first, and no disk has what the second knew. The polled hosts hold what they would after a power failure before the commit. |
+| A disk from after the backups returns, and the epoch was not raised (K903) | Its watermark looks like that of a daemon that has replaced the owner, so it erases later facts. |
 | The only host with the commit is silent | It cannot be told from a lost one, for which nobody may wait. When it returns, its releases are adopted unless their records had expired. Its outcomes are not. |
 
 **The campaign's exemptions** were five whole checks. A violation is now exempt only if the simulated disks show that a loss took the last replica of
@@ -46,9 +46,11 @@ but no host can tell them from a run inside the fault model:
 | 75460017, at cb24813c | `P2/conflict`. The lead, the new receiver of a move and their witnesses lose the move and the success. The old receiver's poll response names neither, a minute after the end. | Power failed before the move. |
 | 75650077, at a54c1577 | `P1/false-release`. All three disks lose a success, and the coflow misses. After `missed_retention`, `Read` fails with `not_found`. | Power failed before the success. |
 | 75120192 | `P1/read-after-release`. A lead loses all replicas of a running coflow, and starts a new history. A receiver releases that coflow, and the record expires. It then gets an old disk, which has the flow and the lead's first history, so the coflow resumes. | A wrong cluster file made the lead start a second history, and the receiver had not sealed its manifest. |
+| 75750164, at d9ff6ca9 | `P1/lost-data`. The lead of a short coflow and the two witnesses that had its success lose their disks within 115 ms of it. The lead is also a receiver, and its `Read` fails with `outcome_unknown`. Other receivers know the success, but the lead has lost their ids with it. | Power failed before the success. |
+| 75600140, at 0ec7a2e0 | `P3/split`. Of three hosts, the lead and one witness commit a success during a partition, and lose their disks. The coflow resumes as admitted. All senders use that one priority, but the checker counts from the first ending. | Power failed before the success. |
 
 **Cost.** After two witnesses have lost their disks, a lead that restarts before it has refilled them ends its running bulk coflows. A bulk coflow
-resumes one round trip later, or an eighth of `outcome_timeout` later if a receiver is silent or catching up.
+resumes one round trip later, or an eighth of `outcome_timeout` later if a receiver or a listed sender is silent or catching up.
 
 **Tests.** `QuorumTest.LeadThatMayHaveLostASuccessDoesNotMissTheCoflow`, `RestoredLeadTest`, `LostCommitTest`.
 `tests/reproductions/operations/restored_cluster_undoes_release.py` and `tests/reproductions/status/many_disks_seeds_fail.py` are expected to fail.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: lost data
-Remaining: It still does if it was declared removed meanwhile and then returns with its disk, or if the wall clock has gone backward.
+Remaining: It still does if its declared removal lowered a quorum meanwhile, as in a cluster of three, and it then returns with its disk, or if the wall clock has gone backward.
 
 **Found by** reading the code for K839, and then shown on real daemons.
 
@@ -13,9 +13,8 @@ restart that this error asks for, the new coflows are gone.
 **Cause.** The restore also undid the epochs, so the new facts had lower versions than the third witness's watermark, and counted as erased.
 
 **Fix.** An owner's first ballot after its search is at least the Unix time of its start in seconds. Any higher ballot is legal in Paxos, so
-no promise inside the fault model depends on that clock. An owner without witnesses, with a waived one, or whose
-witnesses have lost its set,
-keeps the next epoch: its election may have missed the current witnesses, which must still supersede it.
+no promise inside the fault model depends on that clock. An owner without witnesses, with no majority apart from waived ones, or whose
+witnesses have lost its set, keeps the next epoch: its election may have missed the current witnesses, which must still supersede it.
 
 The epoch can still go backward if the wall clock is behind an earlier start's, or there was more than one election a second since that
 start, or in those excepted cases.
@@ -28,4 +27,6 @@ between the backup and the restore.
 **Tests.** `operations/host_that_missed_restore_erases_flows`, from the independent, model-run test of the operator's tools, which found it too.
 Also `LostCommitTest.WitnessThatMissedARestoreErasesNoLaterCoflow` and `operations/unrestored_witness_erases_later_coflows`. Both
 failed without the fix.
-`operations/removed_unrestored_witness_erases_later_coflows` is expected to fail.
+So did `LostCommitTest.WitnessThatWasRemovedDuringARestoreErasesNoLaterCoflow` and `operations/removed_unrestored_witness_erases_later_coflows`
+while any waived witness kept the epoch low.
+`operations/removed_unrestored_witness_of_three_hosts` is expected to fail.

@@ -96,6 +96,10 @@ class LogAndBlobStore final : public DiskStore {
   [[nodiscard]] bool HasRepairSpace(uint64_t byte_count) const override {
     return space_monitor_.HasRepairSpace(byte_count);
   }
+  uint64_t SampleRepairSpace() override {
+    space_monitor_.StartCheck();
+    return space_monitor_.GetRepairSpace();
+  }
   [[nodiscard]] std::optional<Error> GetDiskFailure() const override {
     if (marked_failure_) return marked_failure_;
     if (read_failure_) return read_failure_;

@@ -69,10 +69,14 @@ void SpaceMonitor::ApplySample(uint64_t available_bytes) {
 }
 
 bool SpaceMonitor::HasRepairSpace(uint64_t byte_count) const {
+  return std::max<uint64_t>(byte_count, 1) <= GetRepairSpace();
+}
+
+uint64_t SpaceMonitor::GetRepairSpace() const {
   constexpr uint64_t kHeadroomBytesPerKeptByte = 5;
   const uint64_t kept_bytes =
       std::max(headroom_bytes_ / kHeadroomBytesPerKeptByte, kMinHeadroomBytes);
-  return written_bytes_ + byte_count + kept_bytes <= available_bytes_;
+  return available_bytes_ - std::min(available_bytes_, written_bytes_ + kept_bytes);
 }
 
 std::optional<Error> SpaceMonitor::GetError() const {

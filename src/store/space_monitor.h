@@ -25,6 +25,7 @@ class SpaceMonitor {
   [[nodiscard]] bool IsLow() const { return headroom_bytes_ > 0 && written_bytes_ >= flow_bytes_; }
   // As in Store.
   [[nodiscard]] bool HasRepairSpace(uint64_t byte_count) const;
+  [[nodiscard]] uint64_t GetRepairSpace() const;
   // As of the last check.
   [[nodiscard]] uint64_t GetAvailableBytes() const { return available_bytes_; }
   // Set while IsLow.

@@ -119,6 +119,8 @@ class Store {
   [[nodiscard]] virtual std::optional<Error> GetFlowWriteError() const { return GetWriteError(); }
   // Whether a repair of `byte_count` bytes would leave a part of that space for the other records.
   [[nodiscard]] virtual bool HasRepairSpace(uint64_t /*byte_count*/) const { return true; }
+  // The largest such `byte_count`. Also starts a new measurement, for the next call.
+  virtual uint64_t SampleRepairSpace() { return UINT64_MAX; }
   // The cause, while the disk fails repeatedly or is stalled, so that what it has stored must count
   // as lost. A full disk has not failed.
   [[nodiscard]] virtual std::optional<Error> GetDiskFailure() const { return std::nullopt; }

@@ -203,6 +203,8 @@ struct WitnessStateFrame {
   bool may_erase_facts = false;
   // The highest epoch of a fact of this replica, if that is above the watermark's; otherwise 0.
   uint64_t fact_epoch = 0;
+  // Only for a session of history 0: Store::SampleRepairSpace. See LegacyFactRewriter.
+  std::optional<uint64_t> free_bytes;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -210,9 +212,11 @@ struct WitnessStateFrame {
                    has_had_facts, may_erase_facts);
     codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock,
           known_owners);
-    if (!Codec::kIsDecoder && fact_epoch == 0) return witnesses.lineage.SerializeIfSet(codec);
+    if (!Codec::kIsDecoder && fact_epoch == 0 && !free_bytes)
+      return witnesses.lineage.SerializeIfSet(codec);
     SerializeTrailingFields(codec, witnesses.lineage);
     SerializeTrailingFields(codec, fact_epoch);
+    if (Codec::kIsDecoder || free_bytes) SerializeTrailingFields(codec, free_bytes);
   }
 };
 

@@ -49,6 +49,9 @@ class FieldNumberer {
       Assign(field.emplace());
     } else if constexpr (requires { field.Serialize(*this); }) {
       field.Serialize(*this);
+      if constexpr (std::is_same_v<T, Outcome>)
+        field.may_have_other_manifests &= has_trailing_fields_;
+      if constexpr (std::is_same_v<T, HostState>) field.can_echo_nonce &= has_trailing_fields_;
     } else {
       Serialize(*this, field);
     }

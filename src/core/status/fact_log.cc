@@ -19,6 +19,8 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
       table_(services, log, services.options.host),
       group_(services, transmitter, peers, log, services.options.host, table_, *this),
       ballot_check_(services, transmitter, group_),
+      legacy_rewriter_(services, log.GetStore(), table_, group_,
+                       std::bind_front(&FactLog::RewriteFacts, this)),
       commit_latency_(log.GetSyncLatency() + services.options.initial_rtt),
       progress_timer_(services.timers,
                       [this] {
@@ -318,27 +320,11 @@ void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
   differing_ids_.insert(ids.begin(), ids.end());
 }
 
-// Every history that release 0.5.0 starts has the id 0 and counts its epochs from 1, so the
-// watermark of an earlier one can cover these facts.
-void FactLog::MarkLegacyFactsForRewrite() {
-  constexpr uint64_t kMinClockEpoch = 1 << 30;
-  if (GetHistoryId(group_.GetEpoch()) != 0 || group_.GetEpoch() < kMinClockEpoch ||
-      log_.GetStore().GetWriteError())
-    return;
-  // The witnesses' free space is unknown, and each of them also rewrites the facts of three other
-  // hosts. All that must fit in a disk like this one, and in the headroom of a large one.
-  constexpr uint64_t kRecordOverheadBytes = 64;
-  constexpr uint64_t kSpaceMultiple = 2 * (kWitnessCount + 1);
-  constexpr uint64_t kMaxRewriteBytes = 32 << 20;
-  std::vector<FactId> ids;
-  uint64_t byte_count = 0;
-  for (const auto& [id, entry] : table_.GetFacts()) {
-    if (entry.version.epoch >= kMinClockEpoch) continue;
-    ids.push_back(id);
-    byte_count += entry.value->GetSize() + kRecordOverheadBytes;
-  }
-  if (byte_count <= kMaxRewriteBytes && log_.GetStore().HasRepairSpace(kSpaceMultiple * byte_count))
-    differing_ids_.insert(ids.begin(), ids.end());
+bool FactLog::RewriteFacts(const std::vector<FactId>& ids, std::function<void()> on_committed) {
+  if (!IsCaughtUp() || GetWriteError()) return false;
+  for (const FactId& id : ids) ApplyChange(id, table_.GetCurrentValue(id).value);
+  WaitUntilCommitted(0s, std::move(on_committed));
+  return true;
 }
 
 void FactLog::AdvanceCatchUp() {
@@ -356,7 +342,7 @@ void FactLog::AdvanceCatchUp() {
     claims_.clear();
     has_merged_ = true;
     merged_sequence_ = last_sequence_;
-    MarkLegacyFactsForRewrite();
+    for (const FactId& id : legacy_rewriter_.StartRewrite()) differing_ids_.insert(id);
     for (const FactId& id : std::exchange(differing_ids_, {}))
       rewrites_.push_back(table_.GetCurrentValue(id));
     SortChanges(rewrites_);

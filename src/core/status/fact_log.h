@@ -11,6 +11,7 @@
 #pragma once
 
 #include "core/status/ballot_check.h"
+#include "core/status/legacy_fact_rewriter.h"
 
 namespace coflow {
 
@@ -153,7 +154,8 @@ class FactLog final : private WitnessGroup::Delegate {
   void AdvanceCommit();
   void RunWaiters(std::deque<Waiter>& waiters);
   void EraseObsoleteFacts(FactVersion erased_version);
-  void MarkLegacyFactsForRewrite();
+  // See LegacyFactRewriter::RewriteCallback.
+  bool RewriteFacts(const std::vector<FactId>& ids, std::function<void()> on_committed);
   void AdvanceCatchUp();
   void CheckClocks();
 
@@ -163,6 +165,7 @@ class FactLog final : private WitnessGroup::Delegate {
   FactTable table_;
   WitnessGroup group_;
   BallotCheck ballot_check_;
+  LegacyFactRewriter legacy_rewriter_;
 
   CatchUpState state_ = CatchUpState::kMerging;
   FactGroups claims_;

@@ -199,6 +199,8 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   log_.WaitUntilDurable(
       0s, [this, &replica, peer, state = DescribeReplica(&replica, peer, frame)]() mutable {
         state.clock.time = services_.now;
+        if (GetHistoryId(state.ballot.epoch) == 0 && state.session != 0)
+          state.free_bytes = log_.GetStore().SampleRepairSpace();
         if (replica.session.request_id == state.request_id) transmitter_.Post(peer, state);
       });
 }

@@ -112,6 +112,7 @@ bool WitnessLink::HandleState(const WitnessStateFrame& frame) {
   has_voted = true;
   is_draining = frame.is_draining;
   may_erase_facts = frame.may_erase_facts;
+  free_bytes = frame.free_bytes;
   stored_set_version_ = state == WitnessState::kOpening
                             ? frame.witnesses.version
                             : std::max(stored_set_version_, frame.witnesses.version);

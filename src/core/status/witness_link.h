@@ -42,6 +42,7 @@ class WitnessLink {
   [[nodiscard]] bool IsFilled() const;
   // Whether a request or a change has no response yet.
   [[nodiscard]] bool IsWaiting() const;
+  [[nodiscard]] bool IsStateRequested() const { return needs_state_; }
   // When the session began, or the host last acknowledged a change.
   [[nodiscard]] Time GetResponseTime() const { return clock_offset_time_; }
   // At most this share of this host's time does not pass on the host's clock.
@@ -75,8 +76,9 @@ class WitnessLink {
   bool was_scanned = false;    // In any session.
   bool has_watermark = false;  // By the first response of the session, or a later acknowledgement.
   bool is_draining = false;
-  bool may_erase_facts = false;  // See WitnessStateFrame.
-  bool may_leave = false;        // See WitnessOpenFrame.
+  bool may_erase_facts = false;        // See WitnessStateFrame.
+  bool may_leave = false;              // See WitnessOpenFrame.
+  std::optional<uint64_t> free_bytes;  // See WitnessStateFrame.
   int silent_tick_count = 0;
   uint64_t request_id = 0;
   Time request_time;

@@ -9,36 +9,38 @@ import time
 
 from support import require_condition, run_scenario
 
-HOSTS = range(4)
-RECEIVER, SENDER, LATE_HOST = 0, 1, 3
+RECEIVER, SENDER = 0, 1
 
 
-def check_restore(cluster, options, declares_removal: bool = False) -> str | None:
-    cluster.start_hosts(HOSTS)
+def check_restore(
+    cluster, options, declares_removal: bool = False, host_count: int = 4
+) -> str | None:
+    hosts, late_host = range(host_count), host_count - 1
+    cluster.start_hosts(hosts)
     require_condition(cluster.wait_for_repair(), "the cluster did not become ready")
     cluster.store_coflow(1, RECEIVER, SENDER, RECEIVER)
-    for host in HOSTS:
+    for host in hosts:
         cluster.stop_host(host)
         shutil.copytree(cluster.get_path(host, "data"), cluster.get_path(host, "backup"))
-    cluster.start_hosts(HOSTS)
+    cluster.start_hosts(hosts)
     for _ in range(4):
         cluster.stop_host(RECEIVER)
         cluster.start_host(RECEIVER)
         time.sleep(2)
-    for host in HOSTS:
+    for host in hosts:
         cluster.stop_host(host)
-        if host != LATE_HOST or options.control:
+        if host != late_host or options.control:
             cluster.erase_data_directory(host)
             cluster.get_path(host, "backup").rename(cluster.get_path(host, "data"))
-    for host in range(LATE_HOST):
+    for host in range(late_host):
         if declares_removal:
-            cluster.write_cluster_file(host, range(LATE_HOST), f"removed_host_ids = [{LATE_HOST}]")
+            cluster.write_cluster_file(host, range(late_host), f"removed_host_ids = [{late_host}]")
         cluster.start_host(host)
     time.sleep(2)
     spec, payload = cluster.store_coflow(2, RECEIVER, SENDER, RECEIVER)
-    for host in range(LATE_HOST):
-        cluster.reload_host(host, HOSTS)
-    cluster.start_host(LATE_HOST)
+    for host in range(late_host):
+        cluster.reload_host(host, hosts)
+    cluster.start_host(late_host)
     time.sleep(3)
     first_failure = cluster.check_flow(RECEIVER, spec, payload)
     cluster.stop_host(RECEIVER)
