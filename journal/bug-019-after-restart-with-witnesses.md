@@ -14,6 +14,9 @@ delivering the flow would undo a release.
 **Fix.** None is possible within that model. A mark of a clean stop is in a backup too. The part about a host that never had a fact
 is smaller: the first election of three hosts again needs only two.
 
+A drained host counts as such a witness if it leaves a cluster of three undeclared, and the owner restarts before its witness set has changed. Only the
+running owner knows of the drain. A record of it on a disk can be old too: the host may have been undrained since, and have the only other replica of a commit.
+
 **Rejected designs.** Neither was built.
 
 | Design | Why not |
@@ -22,4 +25,4 @@ is smaller: the first election of three hosts again needs only two.
 | `Release` waits for every witness, so that any one of them can answer for it | One silent witness then fails the releases of running hosts, in a cluster of three until it returns. A host whose witnesses are all down still waits. |
 
 **Tests.** `QuorumTest.OnlyADeclaredRemovalWaivesAVote` shows the remedy.
-`tests/reproductions/operations/restart_without_witnesses.py` is expected to fail.
+`tests/reproductions/operations/restart_without_witnesses.py` and `operations/restart_just_after_undeclared_removal` are expected to fail.

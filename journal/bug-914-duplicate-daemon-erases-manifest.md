@@ -28,4 +28,5 @@ a receiver, a success takes one more round trip and one more commit, for which t
 
 **Tests.** `DuplicateDaemonTest.ReportOfADaemonDoesNotCountAfterAnotherHasHadTheList` and `DuplicateDaemonTest.AttemptOfAReplacedDaemonIsNotAccepted`,
 whose cases all failed without their part of the fix. Scripts in `operations`: `replaced_host_boots_and_erases_manifests`,
-`restarted_lead_counts_replaced_daemon` and `replacement_discards_accepted_attempt`.
+`restarted_lead_counts_replaced_daemon`, `replacement_discards_accepted_attempt` and, from the independent, model-run test of the core,
+`replacement_loses_accepted_manifest`. The last two assumed that the replaced daemon completes the coflow, and now check whichever attempt is accepted.

@@ -22,6 +22,8 @@ Its figures were measured on 0.5.0 or earlier.
   `last_initial_host_id` applies. That is [the price](witness-changes.md#finding-the-set-with-an-empty-disk) of never taking a lost disk for a first start.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Listing the lost hosts in `removed_host_ids` ends that.
+- A duplicate host id is reported only once the replaced daemon sends a datagram. If it has never had a fact and runs no job, it sends none, so no counter
+  moves and `doctor` passes. The other hosts then see only a restart at a new address.
 - A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
 - The `durability` campaign does not count the omission of a drained host as its removal. Seed 75800068 thus reports the loss of the only copy in a cluster of one host.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
@@ -39,17 +41,13 @@ The independent, model-run tests left these, most of them from reading the code.
 
 - A request for several shards of one host counts in its quota once for each.
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart, although no checked `Read` failed.
-  In another run, a `Read` gave `outcome_unknown` just after a successful `Send`.
+  In another run, a `Read` gave `outcome_unknown` just after a successful `Send`. Since the fix of K914, neither has recurred in six overlaps with 1,574 acknowledged flows.
 - `prune` once did not free the holding of a removed lead within 130 s.
-- A duplicate host id in an idle cluster moves no counter and passes `doctor`.
-- Shrinking from three hosts to two without a declaration, with a kill just after the reload, once left `catching_up` at 1.
 - The rewrite of facts after an upgrade (K911) checks only the owner's free space, so it may fill a witness. Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
 - After one transient read error, intact copies raise `copies_damaged` at every restart until they are replaced.
 - Jobs that keep reading flows of 900 KB near `RLIMIT_DATA` aborted with `bad_alloc` in a third of the runs.
 - One user's unsent replies may have no share of `max_coflow_count`.
 - A timeout of Python's asynchronous `stop_serving` may cancel a handler twice.
-- At commit 0ec7a2e0, seed 75600140 of the `many-disks` campaign splits a priority for 274 ms: the lead and a sender lose their disks just after a success.
-  It is undiagnosed, and the seed has passed since.
 
 ## The independent check
 

@@ -6,6 +6,7 @@ is paused too. The lead restarts, the first daemon resumes, and the coflow compl
 replacement then runs. With --control, the lead does not restart.
 """
 
+import contextlib
 import signal
 import time
 
@@ -64,7 +65,15 @@ def check_flow(cluster, options, sends_other_attempt: bool = False) -> str | Non
     time.sleep(4)
     status = cluster.get_client(LEAD).get_status(spec).status.value
     require_condition(status == "complete", f"the coflow is {status}")
-    if error := cluster.check_flow(RECEIVER, spec, payload):
+    attempts = {SENDER: payload, LEAD: payload[1:]} if sends_other_attempt else {SENDER: payload}
+    accepted_payloads = []
+    for host, attempt in attempts.items():
+        with contextlib.suppress(coflow.CoflowError):
+            cluster.get_client(host).send(spec, 0, attempt, RECEIVER).wait(30)
+            accepted_payloads.append(attempt)
+    if len(accepted_payloads) != 1:
+        return f"the repeated Sends of {len(accepted_payloads)} attempts succeed, instead of 1"
+    if error := cluster.check_flow(RECEIVER, spec, accepted_payloads[0]):
         return f"the flow of a complete coflow is lost: {error}"
     return None
 
