@@ -375,7 +375,9 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   if (flow->state != FlowState::kStored) return task.retry.Start(holder, 0s, Urgency::kBackground);
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
   if (uncopied_flows_.contains(queued.id)) offer.time_left = holding->deadline - services_.now;
-  offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount;
+  // No success may rest on a copy whose holder can be removed at any time.
+  offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount ||
+                          (offer.time_left && facts_.GetWitnessGroup().IsExcludedByDrain(holder));
   // A holder that may have the copy is awaited until it stalls, unless a deadline is running.
   const bool can_replace = offer.time_left || (queued.is_new_holder && offer.has_alternative);
   PayloadSlicer slicer(1);

@@ -196,7 +196,9 @@ void FactLog::RequestWitnessSyncs(Duration sync_delay) {
   if (awaited_sequence_ <= committed_sequence_) commit_time_ = services_.now;
   awaited_sequence_ = last_sequence_;
   const std::vector<HostId>& witnesses = group_.GetWitnesses();
-  const bool can_defer = witnesses.size() > 1 && group_.HasAllSessions();
+  const bool can_defer =
+      witnesses.size() > 1 && group_.HasAllSessions() &&
+      std::ranges::none_of(witnesses, [&](HostId host) { return group_.IsExcludedByDrain(host); });
   if (can_defer && std::ranges::count(witnesses, deferred_witness_) == 0) {
     deferred_witness_ = witnesses.back();
   }

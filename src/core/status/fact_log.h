@@ -139,6 +139,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
   [[nodiscard]] bool IsOwnerWithoutFlows() const override { return callbacks_.has_no_flows(); }
+  [[nodiscard]] uint64_t GetCommittedSequence() const override { return committed_sequence_; }
   [[nodiscard]] FactVersion GetCompleteVersion() const override;
 
   void WriteValue(const FactId& id, PayloadRef value);

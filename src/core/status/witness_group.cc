@@ -104,13 +104,33 @@ bool WitnessGroup::HasAllSessions() const {
   });
 }
 
+bool WitnessGroup::HoldsForRemainingHost(std::span<const HostId> hosts, LinkPredicate is_leaving,
+                                         LinkPredicate predicate) const {
+  bool has_remaining_host = false;
+  for (const HostId host : hosts) {
+    const WitnessLink* link = FindLink(host);
+    if (IsVoteWaived(host) || (link != nullptr && is_leaving(*link))) continue;
+    if (link != nullptr && predicate(*link)) return true;
+    has_remaining_host = true;
+  }
+  return !has_remaining_host;
+}
+
+bool WitnessGroup::IsExcludedByDrain(HostId host) const {
+  const WitnessLink* link = FindLink(host);
+  return link != nullptr && link->may_have_drained &&
+         !HoldsForRemainingHost(GetWitnesses(), &WitnessLink::may_have_drained,
+                                [](const WitnessLink& /*other*/) { return false; });
+}
+
 bool WitnessGroup::HasCommitQuorum(LinkPredicate predicate) const {
   if (state_ != CoordinatorState::kElected || other_set_) return false;
   // A cluster of one host has grown, so a commit waits for the first witness.
   if (GetWitnesses().empty() && !GetWitnessSet().next && !links_.empty() && delegate_.IsCaughtUp())
     return false;
   return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
-    return HasLinkQuorum(Quorum::kWrite, voters.witnesses, predicate);
+    return HasLinkQuorum(Quorum::kWrite, voters.witnesses, predicate) &&
+           HoldsForRemainingHost(voters.witnesses, &WitnessLink::may_have_drained, predicate);
   });
 }
 
@@ -293,6 +313,7 @@ std::string WitnessGroup::DescribeQuorum() const {
     std::ranges::copy(ListVoters(*next), std::back_inserter(hosts));
   }
   for (const HostId host : absl::btree_set<HostId>(hosts.begin(), hosts.end())) {
+    if (IsExcludedByDrain(host)) text += fmt::format(" (host {} is draining)", host);
     if (IsEligible(host) || IsVoteWaived(host)) continue;
     text += fmt::format(" (host {} {})", host,
                         services_.options.membership->Contains(host)
@@ -590,6 +611,13 @@ Voters WitnessGroup::ChooseVoters() const {
 }
 
 bool WitnessGroup::MayDrainingWitnessesLeave() const {
+  const auto has_all_commits = [&](const WitnessLink& link) {
+    return link.IsFilled() && !link.stream.HasUnsyncedChange(delegate_.GetCommittedSequence());
+  };
+  if (IsOwner() && NeedsHeartbeats(table_, GetWitnessSet()) &&
+      !HoldsForRemainingHost(GetWitnesses(), &WitnessLink::is_draining, has_all_commits)) {
+    return false;
+  }
   if (table_.GetFacts().empty() || delegate_.IsOwnerWithoutFlows()) return true;
   const WitnessSet& set = GetWitnessSet();
   const auto replica_count = std::ranges::count_if(links_, [&](const WitnessLink& link) {
@@ -605,9 +633,15 @@ void WitnessGroup::AdvanceChange() {
       target_ = std::move(target);
       UpdateLinks();
     }
+    // Under load, a slower witness has all commits only once they wait for it.
+    const bool has_active_witness = std::ranges::any_of(links_, [&](const WitnessLink& link) {
+      return !link.is_draining && link.IsFilled() &&
+             services_.now < link.GetResponseTime() + GetWitnessTickInterval(services_.options);
+    });
     for (WitnessLink& link : links_) {
-      const bool may_leave = link.is_draining && ContainsHost(target_.witnesses, link.host) &&
-                             MayDrainingWitnessesLeave();
+      const bool is_leaving = link.is_draining && ContainsHost(target_.witnesses, link.host);
+      const bool may_leave = is_leaving && MayDrainingWitnessesLeave();
+      link.may_have_drained |= may_leave || (is_leaving && has_active_witness);
       if (std::exchange(link.may_leave, may_leave) != may_leave) link.RequestState();
     }
     const bool is_filled = std::ranges::all_of(links_, [&](const WitnessLink& link) {

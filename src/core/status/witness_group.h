@@ -55,6 +55,8 @@ class WitnessGroup {
     [[nodiscard]] virtual bool IsCaughtUp() const = 0;
     // Whether the owner is known to hold no flows.
     [[nodiscard]] virtual bool IsOwnerWithoutFlows() const { return false; }
+    // The FactChange::sequence of the last change that this coordinator has committed.
+    [[nodiscard]] virtual uint64_t GetCommittedSequence() const { return 0; }
     // The table's watermark, once it has caught up; until then, zero.
     [[nodiscard]] virtual FactVersion GetCompleteVersion() const = 0;
   };
@@ -120,6 +122,8 @@ class WitnessGroup {
   [[nodiscard]] bool HasAllSessions() const;
   // Whether the acknowledgements of `hosts` would commit a change now.
   [[nodiscard]] bool IsWriteQuorum(const std::vector<HostId>& hosts) const;
+  // Whether `host` may have finished its drain, while a witness has not.
+  [[nodiscard]] bool IsExcludedByDrain(HostId host) const;
   // The highest sequence, up to `last_sequence`, that a write quorum has synced.
   [[nodiscard]] uint64_t GetQuorumSequence(uint64_t last_sequence) const;
   // Whether the replicas that were compared have every committed change.
@@ -150,6 +154,10 @@ class WitnessGroup {
   WitnessLink* FindLink(HostId host);
   [[nodiscard]] bool HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
                                    LinkPredicate predicate) const;
+  // Whether `predicate` holds for one of the `hosts` that are neither waived nor `is_leaving`, or
+  // there is no such host.
+  [[nodiscard]] bool HoldsForRemainingHost(std::span<const HostId> hosts, LinkPredicate is_leaving,
+                                           LinkPredicate predicate) const;
   [[nodiscard]] bool HasCommitQuorum(LinkPredicate predicate) const;
   [[nodiscard]] bool IsLost(const WitnessLink& link) const;
   [[nodiscard]] bool NeedsMoreSearchResponses() const;

@@ -109,6 +109,8 @@ bool WitnessLink::HandleState(const WitnessStateFrame& frame) {
     Open(needs_session);  // The host has restarted.
     return false;
   }
+  // An earlier coordinator can have ended a drain that this one did not see begin.
+  may_have_drained = frame.is_draining && (may_have_drained || !has_voted);
   has_voted = true;
   is_draining = frame.is_draining;
   may_erase_facts = frame.may_erase_facts;

@@ -79,6 +79,8 @@ class WitnessLink {
   bool may_erase_facts = false;        // See WitnessStateFrame.
   bool may_leave = false;              // See WitnessOpenFrame.
   std::optional<uint64_t> free_bytes;  // See WitnessStateFrame.
+  // The host can have been told that it may leave, so it can be removed at any time.
+  bool may_have_drained = false;
   int silent_tick_count = 0;
   uint64_t request_id = 0;
   Time request_time;

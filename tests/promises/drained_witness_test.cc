@@ -1,0 +1,88 @@
+// Of three hosts, one that has finished its drain has nothing that only one other host has.
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+class DrainedWitnessTest : public QuorumTest {
+ protected:
+  void SetUp() override {
+    StartCluster(3);
+    sender = 1;
+  }
+  Coflow LaunchLocalFlow() {
+    return Launch(0, {.timeout = 200s, .flows = {{0, 0, 0}}}, kFlowBytes);
+  }
+  void ExpectReleaseAfterDiskLoss(const Coflow& released) {
+    RemoveHosts({2});
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_THAT(GetError(GetHost(0).Submit(ReadRequest{released.spec})),
+                testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
+  }
+};
+
+TEST_F(DrainedWitnessTest, DrainWaitsUntilTheOtherWitnessHasEveryCommit) {
+  for (const bool keeps_flow : {false, true}) {
+    SCOPED_TRACE(keeps_flow);
+    SetUp();
+    if (keeps_flow) StoreCoflow();
+    const Coflow released = StoreCoflow();
+    cluster->RunFor(5s);
+    GetHost(1).Kill();
+    ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
+    bool may_leave = false;
+    DropFrames<WitnessOpenFrame>(INT_MAX, [&](const WitnessOpenFrame& frame) {
+      may_leave |= frame.owner == 0 && frame.may_leave;
+      return false;
+    });
+    EXPECT_FALSE(DrainHost(2));
+    EXPECT_FALSE(may_leave);
+    cluster->GetFabric().SetFilter(nullptr);
+    StartHosts({1});
+    EXPECT_TRUE(DrainHost(2));
+    ExpectReleaseAfterDiskLoss(released);
+  }
+}
+
+TEST_F(DrainedWitnessTest, DrainedHostAloneConfirmsNeitherACommitNorACopy) {
+  for (const bool restarts_owner : {false, true}) {
+    SCOPED_TRACE(restarts_owner);
+    SetUp();
+    const Coflow released = StoreCoflow();
+    ASSERT_TRUE(DrainHost(2));
+    if (restarts_owner) Restart(0);
+    ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().catching_up == 0; }));
+    GetHost(1).Kill();
+    const Coflow local = LaunchLocalFlow();
+    cluster->RunFor(15s);
+    EXPECT_EQ(ReleaseCoflow(released), ErrorCode::kUnavailable);
+    EXPECT_FALSE(local.sends[0]->is_finished);
+    // It still takes the repair of the copy on host 1.
+    EXPECT_EQ(GetHost(2).GetMetrics().held_copies, GetHost(2).GetMetrics().copies_rebuilt);
+    StartHosts({1});
+    EXPECT_EQ(ReleaseCoflow(released), std::nullopt);
+    EXPECT_EQ(GetError(local.sends[0]), std::nullopt);
+    ExpectReleaseAfterDiskLoss(released);
+    EXPECT_TRUE(IsReadable(local));
+  }
+}
+
+TEST_F(DrainedWitnessTest, UndrainRestoresTheQuorum) {
+  StoreCoflow();
+  ASSERT_TRUE(DrainHost(2));
+  GetHost(1).Kill();
+  cluster->RunFor(15s);
+  GetHost(2).SetDraining(false);
+  EXPECT_EQ(GetError(LaunchLocalFlow().sends[0]), std::nullopt);
+}
+
+TEST_F(DrainedWitnessTest, HostThatCannotFinishItsDrainStillConfirmsCommits) {
+  const Coflow released = StoreCoflow();
+  GetHost(1).Kill();
+  cluster->RunFor(15s);
+  EXPECT_FALSE(DrainHost(2));
+  EXPECT_EQ(ReleaseCoflow(released), std::nullopt);
+}
+
+}  // namespace
+}  // namespace coflow
