@@ -25,10 +25,13 @@ struct QueueProbeFrame {
   Time sent_time;
   uint64_t byte_count = 0;  // The wire bytes that the requester had counted at the port by then.
   Duration hold_time{};     // For how long the request waited in the socket of the responder.
+  // The response waits behind other queries at the egress port of the responder.
+  bool is_responder_busy = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(role, side, queue, sent_time, byte_count, hold_time);
+    if (Codec::kIsDecoder || is_responder_busy) SerializeTrailingFields(codec, is_responder_busy);
     codec.Require(hold_time >= Duration::zero() && role <= ProbeRole::kReference &&
                   side <= PortSide::kIngress && queue <= kControlQueue);
   }

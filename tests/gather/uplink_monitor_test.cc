@@ -49,5 +49,35 @@ TEST_F(UplinkMonitorTest, OldLossesDoNotIncreaseTheSlowdown) {
   EXPECT_GT(GetCapacity(), capacity);
 }
 
+TEST_F(UplinkMonitorTest, WaitInTheSocketIsNoQueue) {
+  SimulatedHost& host = transcript.GetHost();
+  for (int count = 0; count < 6; ++count) {
+    const Time sent_time = host.GetLocalTime();
+    host.GetNode().NoteSocketDelay(sent_time, 0ms);
+    FeedCopy(ProbeRole::kReference, sent_time);
+    transcript.RunFor(10ms);
+    host.GetNode().NoteSocketDelay(host.GetLocalTime(), 10ms);
+    FeedCopy(ProbeRole::kResponse, sent_time);
+  }
+  EXPECT_EQ(GetCapacity(), link_capacity);
+}
+
+using BusyResponderTest = GatherTest;
+
+TEST_F(BusyResponderTest, QueueAtItsOwnPortIsNoOverloadedUplink) {
+  Start({.host_count = 4, .fabric = {.link_mbps = 1000}});
+  cluster->SetConfiguredMbps(1, 20);
+  cluster->GetFabric().SetImpairments(1, {.path_mbps = 20});
+  reply_size = 1'500'000;
+  const uint64_t link_capacity = GetLeadMetrics().ingress_capacity_bytes_per_second;
+  const Observation& slow = Launch({.timeout = 1s, .shards = {{1}}}, 3);
+  Observation& fast = Launch({.timeout = 1s, .shards = std::vector<ReplicaList>(40, {2})});
+  while (!slow.HasEnded()) {
+    cluster->RunFor(1ms);
+    ASSERT_EQ(GetLeadMetrics().ingress_capacity_bytes_per_second, link_capacity);
+  }
+  ExpectComplete(fast);
+}
+
 }  // namespace
 }  // namespace coflow

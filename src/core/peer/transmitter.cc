@@ -157,6 +157,10 @@ void Transmitter::Commit(const DatagramHeader& header, size_t size) {
   if (!services_.options.membership->Contains(header.peer)) return;
   link_idle_time_ =
       std::max(link_idle_time_, services_.now) + GetPacingTime(size + kDatagramOverheadBytes);
+  if (header.queue >= kQueryQueue) {
+    query_idle_time_ = std::max(query_idle_time_, services_.now) +
+                       services_.GetWireTime(size + kDatagramOverheadBytes);
+  }
   sent_bytes_ += size + kDatagramOverheadBytes;
   ++(header.has_payload ? services_.metrics.data_datagrams_sent
                         : services_.metrics.control_datagrams_sent);

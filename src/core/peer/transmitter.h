@@ -79,6 +79,8 @@ class Transmitter {
   }
   // The link time that datagrams sent so far still need.
   [[nodiscard]] Duration GetLinkBacklog() const { return link_idle_time_ - services_.now; }
+  // The part of that backlog which a further datagram in the query queue does not overtake.
+  [[nodiscard]] Duration GetQueryBacklog() const { return query_idle_time_ - services_.now; }
   // The link time that may still be added to the backlog.
   [[nodiscard]] Duration GetLinkRoom() const {
     return GetBurstTime() - std::max(GetLinkBacklog(), Duration::zero());
@@ -132,6 +134,7 @@ class Transmitter {
   uint64_t sent_bytes_ = 0;
   double slowdown_ = 1;
   Time link_idle_time_;
+  Time query_idle_time_;
   Timer link_timer_;
 };
 

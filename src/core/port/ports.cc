@@ -37,9 +37,13 @@ void Ports::HandlePong(const PongFrame& frame) {
 void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
   frame.hold_time = std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay;
   if (frame.role == ProbeRole::kRequest) {
+    const bool has_reference = frame.side == PortSide::kIngress && frame.queue == kQueryQueue;
     frame.role = ProbeRole::kResponse;
+    frame.is_responder_busy =
+        has_reference &&
+        transmitter_.GetQueryBacklog() > UplinkMonitor::ComputeIgnoredDelay(services_, peer);
     SendQueueProbe(transmitter_, peer, frame);
-    if (frame.side != PortSide::kIngress || frame.queue != kQueryQueue) return;
+    if (!has_reference) return;
     // The reference leaves second, so that only a switch queue can make it arrive first.
     frame.role = ProbeRole::kReference;
     return SendQueueProbe(transmitter_, peer, frame);

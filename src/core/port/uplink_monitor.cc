@@ -9,8 +9,17 @@ constexpr int kRiseConfirmationCount = 3;
 
 }  // namespace
 
+Duration UplinkMonitor::ComputeIgnoredDelay(const NodeServices& services, HostId host) {
+  return Scale(
+      std::max(ComputeWireTime(services.options.port_buffer_bytes, services.GetLinkMbps(host)),
+               kPortTuning.uplink.min_buffer_time),
+      kPortTuning.uplink.ignored_fill);
+}
+
 void UplinkMonitor::HandleResponse(const QueueProbeFrame& frame, uint64_t received_bytes) {
-  const Time now = services_.now;
+  if (frame.is_responder_busy) return;
+  // The time of arrival, because a wait in this host's socket is no queue at a switch.
+  const Time now = services_.now - services_.socket_delay;
   const std::chrono::duration<double> buffer_time =
       std::max(capacity_.GetPathTime({services_.options.port_buffer_bytes, 0}),
                kPortTuning.uplink.min_buffer_time);
@@ -34,9 +43,10 @@ void UplinkMonitor::HandleResponse(const QueueProbeFrame& frame, uint64_t receiv
   // Random reordering delays either copy as often. That cancels out in a mean, but the level cannot
   // fall below zero. So only a delay beyond those of recent references counts as a queue. A
   // reference precedes all payload, so its whole delay is jitter, even if this port was busy.
-  jitter_ = Scale(
-      jitter_, 1 / (1 + 1.0 * std::min(now - sample_time_, kPortTuning.uplink.max_fill_sample_age) /
-                            kPortTuning.uplink.sample_lifetime));
+  jitter_ = Scale(jitter_, 1 / (1 + 1.0 *
+                                        std::min(services_.now - sample_time_,
+                                                 kPortTuning.uplink.max_fill_sample_age) /
+                                        kPortTuning.uplink.sample_lifetime));
   if (is_reference) jitter_ = std::max(jitter_, std::min(delay, kPortTuning.uplink.max_jitter));
   const Duration tolerance =
       is_reference ? Duration() : kPortTuning.uplink.jitter_multiple * jitter_;

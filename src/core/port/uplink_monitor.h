@@ -2,7 +2,8 @@
 //
 // The responder of a probe sends two copies, one in the control queue and one in the query queue.
 // The time between their arrivals was spent in switch queues, whatever delayed the responder. The
-// part of it in which this host's own port was idle was spent further upstream.
+// part of it in which this host's own port was idle was spent further upstream. A responder that
+// has a queue at its own port says so, and its response is no sample.
 //
 // The port reacts in two ways. It slows down at once, which keeps the queue short. But slowing
 // every coflow makes those with tight deadlines miss, however small they are. So it also lowers a
@@ -27,6 +28,9 @@ class UplinkMonitor {
       : services_(services),
         capacity_(capacity),
         probe_timer_(services.timers, [this] { is_probe_due_ = true; }) {}
+
+  // The delay of a response that the monitor of `host` never takes for a queue.
+  [[nodiscard]] static Duration ComputeIgnoredDelay(const NodeServices& services, HostId host);
 
   // Call for either copy. `received_bytes` is the port's total.
   void HandleResponse(const QueueProbeFrame& frame, uint64_t received_bytes);
