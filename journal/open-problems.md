@@ -39,14 +39,12 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
-- A request for several shards of one host counts in its quota once for each.
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart, although no checked `Read` failed.
   In another run, a `Read` gave `outcome_unknown` just after a successful `Send`. Since the fix of K914, neither has recurred in six overlaps with 1,574 acknowledged flows.
 - `prune` once did not free the holding of a removed lead within 130 s.
 - The rewrite of facts after an upgrade (K911) checks only the owner's free space, so it may fill a witness. Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
 - After one transient read error, intact copies raise `copies_damaged` at every restart until they are replaced.
 - Jobs that keep reading flows of 900 KB near `RLIMIT_DATA` aborted with `bad_alloc` in a third of the runs.
-- One user's unsent replies may have no share of `max_coflow_count`.
 - A timeout of Python's asynchronous `stop_serving` may cancel a handler twice.
 
 ## The independent check
@@ -119,6 +117,8 @@ The independent, model-run tests left these, most of them from reading the code.
   forward can still hide delay.
 - Beside 16,000 gathers at once, single iterations of the event loop take 10 to 50 ms on a busy machine, and one run of three had 95% of the other queries on time.
 - A shard ignores the bytes of a large request whose first frame was lost, and waits for the lead's retry.
+- A request for several shards of one host counts in its quota once for each. In the simulator, with the default quota, 46 of 200 shards on one host thus refuse a request of 1 MiB.
+  Each call is a copy in the handler's process and in its connection's backlog, so counting the request once could get a service with 256 or more workers disconnected.
 - With jitter, `aggregator` drops 1.4% of its datagrams.
 - Slow handlers on a fast port cost 0.7 second grants a flow on varied-handlers, against 0.15 in 0.4.0. On `uniform` they rose from 0.07 to
   0.09, and to 0.13 in a service's first gathers.

@@ -46,6 +46,28 @@ TEST_F(CallShareTest, CallCount) {
   ExpectShare(100);
 }
 
+TEST_F(CallShareTest, CountOfUnsentReplies) {
+  StartService({.max_coflow_count = 16});
+  reply_size = 1 << 20;
+  GatherRequest request{
+      .id = 1, .timeout = 30s, .shards = std::vector<ReplicaList>(8, {kShardHost})};
+  request.service_owner_uid = kSimulatedUid;
+  Observation& first = Launch(request, 0);
+  cluster->RunFor(2ms);
+  Observation& second = Launch(request, 1);
+  ASSERT_TRUE(cluster->RunUntil([&] {
+    return cluster->GetHost(kShardHost).GetMetrics().cached_reply_bytes == 16 * reply_size;
+  }));
+  request.shards.resize(4);
+  ExpectComplete(Launch(request, 3));
+  const auto has_reply = [](const auto& entry) { return entry.second.result.has_value(); };
+  EXPECT_EQ(std::ranges::count_if(Finish(first).results, has_reply) +
+                std::ranges::count_if(Finish(second).results, has_reply),
+            12);
+  request.shards.resize(12, {kShardHost});
+  ExpectComplete(Launch(request));
+}
+
 TEST_F(CallShareTest, RequestBytes) {
   StartService({.memory_quota_bytes = 4 << 20});
   ExpectShare(100'000);

@@ -220,6 +220,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   Call& call = calls_[key];
   call.key = key;
   call.spec = MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left);
+  call_counts_.Add(call.spec.owner_uid);
   unanswered_counts_.Add(call.spec.owner_uid);
   memory_bytes_.Add(call.spec.owner_uid, kCallOverheadBytes);
   call.deadline = deadline;
@@ -386,7 +387,10 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
       if (new_bytes == 0) return fits();
       if (exceeds_user_limit()) return false;
       router_.EvictRelayedPayloads(new_bytes);
-      if (GetUserBytes(uid) < share_bytes) EvictExcessReplies(new_bytes);
+      const bool is_below_count_share =
+          call_counts_.GetCount(uid) < GetUserLimit(options, options.max_coflow_count);
+      if (GetUserBytes(uid) < share_bytes)
+        EvictExcessReplies(is_below_count_share ? call_count : 0, new_bytes);
       return fits();
     }
     Call& call = *finished_calls_.front();
@@ -401,14 +405,19 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
   return true;
 }
 
-void CallServer::EvictExcessReplies(uint64_t size) {
-  const uint64_t share_bytes = GetUserLimit(services_.options, services_.memory.quota_bytes);
+void CallServer::EvictExcessReplies(size_t call_count, uint64_t size) {
+  const NodeOptions& options = services_.options;
+  const uint64_t share_bytes = GetUserLimit(options, services_.memory.quota_bytes);
+  const uint64_t share_count = GetUserLimit(options, options.max_coflow_count);
   const auto has_excess = [&](uint32_t uid) {
-    return GetUserBytes(uid) > share_bytes &&
-           memory_bytes_.GetCount(uid) > unanswered_bytes_.GetCount(uid);
+    const bool has_excess_bytes =
+        !services_.memory.HasRoom(size) && GetUserBytes(uid) > share_bytes;
+    const bool has_excess_calls = calls_.size() + call_count > options.max_coflow_count &&
+                                  call_counts_.GetCount(uid) > share_count;
+    return (has_excess_bytes || has_excess_calls) &&
+           call_counts_.GetCount(uid) > unanswered_counts_.GetCount(uid);
   };
-  while (!services_.memory.HasRoom(size) &&
-         std::ranges::any_of(memory_bytes_.GetCounts(),
+  while (std::ranges::any_of(memory_bytes_.GetCounts(),
                              [&](const auto& entry) { return has_excess(entry.first); })) {
     Call& call = *finished_calls_.front();
     if (!has_excess(call.spec.owner_uid)) {
@@ -418,9 +427,9 @@ void CallServer::EvictExcessReplies(uint64_t size) {
     if (IsUnfinished(call)) {
       const std::string message = fmt::format(
           "host {} evicted the reply for another user, because the calls of uid {} exceed "
-          "user_quota_share {} of memory_quota_bytes {}",
-          services_.options.host, call.spec.owner_uid, services_.options.user_quota_share,
-          services_.memory.quota_bytes);
+          "user_quota_share {} of memory_quota_bytes {} or max_coflow_count {}",
+          options.host, call.spec.owner_uid, options.user_quota_share, services_.memory.quota_bytes,
+          options.max_coflow_count);
       SendError(call.spec.lead, call.key, ErrorCode::kResourceExhausted, AsBytes(message));
     }
     ++services_.metrics.calls_evicted;
@@ -601,6 +610,7 @@ void CallServer::EraseCall(Call& call) {
   const CallKey key = call.key;
   finished_calls_.erase(call.eviction_position);
   calls_by_deadline_.erase({call.deadline, key});
+  call_counts_.Remove(call.spec.owner_uid);
   memory_bytes_.Remove(call.spec.owner_uid, kCallOverheadBytes);
   services_.memory.call_bytes = memory_bytes_.GetTotal();
   calls_.erase(key);

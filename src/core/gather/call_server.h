@@ -79,8 +79,9 @@ class CallServer {
   // and `size` more bytes. Returns false if it cannot, or if the rest is for other users than
   // `uid`.
   bool EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size);
-  // Frees replies, sent or not, of the users above their share, until `size` more bytes fit.
-  void EvictExcessReplies(uint64_t size);
+  // Frees replies, sent or not, of the users above their share, until `call_count` more calls and
+  // `size` more bytes fit.
+  void EvictExcessReplies(size_t call_count, uint64_t size);
   // The memory of the calls and the arriving requests of `uid`.
   [[nodiscard]] uint64_t GetUserBytes(uint32_t uid) const {
     return memory_bytes_.GetCount(uid) + router_.GetDownloadBytes(uid);
@@ -117,6 +118,7 @@ class CallServer {
   std::vector<ParentUpdate> parent_updates_;
   uint64_t last_call_id_;
   uint64_t cached_bytes_ = 0;
+  UserCounts call_counts_{"calls"};
   UserCounts unanswered_counts_{"unanswered calls"};
   UserCounts memory_bytes_{"bytes of calls"};
   UserCounts unanswered_bytes_{"bytes of unanswered calls"};  // A part of `memory_bytes_`.
