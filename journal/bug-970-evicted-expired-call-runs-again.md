@@ -11,6 +11,6 @@ Severity: other
 
 **Fix.** It is recorded whenever it is freed.
 
-**Cost.** A shard that both evicts expired calls and has a fast clock can drop requests as in K964. That was not run.
+**Cost.** It caused K974.
 
 **Tests.** `EvictingSenderTranscriptTest.ExpiredCallDoesNotRunAgainAfterItsEviction` fails without the fix. Script: `gather/expired_call_is_evicted_and_runs_again`.

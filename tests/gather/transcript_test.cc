@@ -1,6 +1,10 @@
 // The frames that one node sends in answer to the frames of a gather.
 #include "core/transcript.h"
 
+#include <numeric>
+#include <random>
+
+#include "core/gather/expired_calls.h"
 #include "gather/gather_fixture.h"
 
 namespace coflow {
@@ -356,6 +360,52 @@ TEST_F(EvictingSenderTranscriptTest, ExpiredCallDoesNotRunAgainAfterItsEviction)
   request.is_retry = true;
   transcript.Feed(kLead, request);
   EXPECT_EQ(calls.size(), 2);
+}
+
+TEST_F(EvictingSenderTranscriptTest, FastClockTakesNoRunningGatherForExpired) {
+  RequestFrame request = MakeRequest(1);
+  request.time_left = request.body->timeout = 20s;
+  transcript.Feed(kLead, request);
+  Answer(0, 100);
+  transcript.RunFor(20s);
+  transcript.Feed(kLead, PingFrame{});
+  // The lead's clock has lost 1 s meanwhile. Its third gather evicts the first, and expires.
+  RequestFrame second = MakeRequest(2);
+  RequestFrame third = MakeRequest(3);
+  second.issue_time = third.issue_time = request.issue_time + 19s;
+  third.time_left = third.body->timeout = 20ms;
+  transcript.Feed(kLead, third);
+  Answer(1, 100);
+  transcript.RunFor(100ms);
+  transcript.Feed(kLead, third);
+  transcript.Feed(kLead, third);
+  transcript.Feed(kLead, request);
+  EXPECT_EQ(calls.size(), 2);
+  transcript.Feed(kLead, second);
+  EXPECT_EQ(calls.size(), 3);
+}
+
+TEST(ExpiredCallsTest, ContainsEveryAddedCall) {
+  constexpr BootId kBootId = 1000;
+  std::vector<uint64_t> sequences(200);
+  std::iota(sequences.begin(), sequences.end(), 1);
+  std::ranges::shuffle(sequences, std::mt19937_64(1));
+  const auto get_rank = [](uint64_t sequence) {
+    return static_cast<int64_t>(1000 - sequence + sequence % 3 * 2);
+  };
+  ExpiredCalls expired_calls;
+  for (size_t count = 1; count <= sequences.size(); ++count) {
+    CoflowSpec spec;
+    spec.lead = 1;
+    spec.lead_boot_id = kBootId;
+    spec.rank = get_rank(sequences[count - 1]);
+    expired_calls.Add(kBootId + sequences[count - 1], spec);
+    for (const uint64_t sequence : std::span(sequences).first(count))
+      ASSERT_TRUE(
+          expired_calls.Contains({1, kBootId, sequence}, Time(Duration(get_rank(sequence)))));
+  }
+  EXPECT_FALSE(expired_calls.Contains({1, kBootId, 201}, Time()));
+  EXPECT_FALSE(expired_calls.Contains({1, kBootId + 1, 1}, Time()));
 }
 
 TEST_F(EvictingSenderTranscriptTest, DelayedGrantForAnEarlierRunIsNoRoundTrip) {

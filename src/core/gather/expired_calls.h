@@ -1,8 +1,11 @@
-// Recognizes a delayed request for a call that was freed at its deadline, with one entry for each
-// lead. This host's clock cannot: it knows no upper bound for the delay of a frame.
+// Recognizes a delayed request for a call that was freed at its deadline, with a few bounds for
+// each lead. This host's clock cannot: it knows no upper bound for the delay of a frame.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <vector>
 
 #include "wire/gather_frames.h"
 
@@ -13,23 +16,45 @@ class ExpiredCalls {
   void Add(CoflowKey key, const CoflowSpec& spec) {
     Entry& entry = entries_[spec.lead];
     if (entry.boot_id != spec.lead_boot_id) entry = {.boot_id = spec.lead_boot_id};
-    entry.sequence = std::max(entry.sequence, key - spec.lead_boot_id);
-    entry.deadline = std::max(entry.deadline, Time(Duration(spec.rank)));
+    const Bound added{key - spec.lead_boot_id, Time(Duration(spec.rank))};
+    if (entry.Covers(added)) return;
+    std::vector<Bound>& bounds = entry.bounds;
+    std::erase_if(bounds, [&](const Bound& bound) { return added.Covers(bound); });
+    bounds.insert(std::ranges::lower_bound(bounds, added.sequence, {}, &Bound::sequence), added);
+    if (bounds.size() <= kMaxBoundCount) return;
+    // The lead has most likely reached the two earliest deadlines, so those bounds are merged.
+    bounds[kMaxBoundCount - 1].sequence = bounds.back().sequence;
+    bounds.pop_back();
   }
 
   // `deadline` is on the lead's clock. The sequence protects new gathers from a clock that is slow.
   [[nodiscard]] bool Contains(const GatherId& gather, Time deadline) const {
     const auto found = entries_.find(gather.lead);
     return found != entries_.end() && found->second.boot_id == gather.lead_boot_id &&
-           gather.sequence <= found->second.sequence && deadline <= found->second.deadline;
+           found->second.Covers({gather.sequence, deadline});
   }
 
  private:
-  // The highest values among the expired calls of one incarnation.
+  static constexpr size_t kMaxBoundCount = 15;
+
+  struct Bound {
+    [[nodiscard]] bool Covers(const Bound& other) const {
+      return other.sequence <= sequence && other.deadline <= deadline;
+    }
+
+    uint64_t sequence;
+    Time deadline;
+  };
+  // The expired calls of one incarnation. A single bound would combine the sequence of a short call
+  // with the deadline of a long one, which a fast clock expires early, and so cover running
+  // gathers.
   struct Entry {
+    [[nodiscard]] bool Covers(const Bound& other) const {
+      return std::ranges::any_of(bounds, [&](const Bound& bound) { return bound.Covers(other); });
+    }
+
     BootId boot_id = 0;
-    uint64_t sequence = 0;
-    Time deadline = Time::min();
+    std::vector<Bound> bounds;  // By ascending sequence, and descending deadline.
   };
 
   absl::flat_hash_map<HostId, Entry> entries_;
