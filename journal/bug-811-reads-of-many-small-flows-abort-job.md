@@ -1,6 +1,6 @@
 # K811: A job that keeps `Read`s of many tiny flows is aborted at its memory limit
 
-Status: open
+Status: fixed
 Severity: crash
 
 **Found by** the independent, model-run test of the fixes to the clients.
@@ -8,11 +8,17 @@ Severity: crash
 **Symptom.** A job that keeps the results of `Read`s of 10,000 flows of 8 bytes is aborted at its `RLIMIT_DATA`, and gets no
 `resource_exhausted` (A26). With one flow of the same total size it gets that error.
 
-**Cause.** By the code, the check of K945 counts only the bytes of the frames, and not the objects that each flow needs.
+**Cause.** There were four.
 
-**Why it is not fixed.** No fix has been tried yet.
+- The check of K945 counted only the bytes of the frames. A flow's objects take about 150 bytes in C++, and 830 in Python.
+- A frame's buffer was allocated before any check, so a frame of 900 KB aborted a job that had less left.
+- The stack of a thread that verifies a flow or closes its file could take all that the limit left.
+- The probe of the freed heap allocated until `malloc` failed, so another thread's allocation could fail meanwhile.
 
-**A related lead.** A job that went on reading after a refusal, mostly flows of 900 KB, aborted with `bad_alloc` in the constructor of a `MemoryPayload`
-in 17 of 48 runs. That has no control, and is undiagnosed.
+**Fix.** The objects of flows and of missing flows are checked before they are allocated. A failed allocation of a frame, a flow or a result
+fails only its `Read`: the rest of the frame is skipped. A thread starts only if 1 MiB remains, and the heap is probed only if it has enough free bytes.
 
-**Tests.** `clients/reads_of_many_small_flows_abort_job`, expected to fail.
+**Cost.** In Python, a `Read` needs 2 MiB to spare. The library still ends a job whose own allocations have left no memory for a request's bookkeeping.
+
+**Tests.** `test_reads_continue_after_a_refusal` and `test_retained_lists_of_missing_flows_reach_the_limit` fail without the fix, as does
+`test_thread_stack_leaves_memory_for_the_read`. Script: `clients/reads_of_many_small_flows_abort_job`.

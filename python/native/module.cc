@@ -237,6 +237,12 @@ struct ReplyConverter {
   }
 
   py::object operator()(const ReadResult& result) const {
+    constexpr uint64_t kBytesPerFlow = 1024;
+    constexpr uint64_t kBytesPerMissingFlow = 40;
+    static ipc::ObjectMemoryCheck check(/*margin=*/2 << 20);  // An arena of Python has 1 MiB.
+    const uint64_t size = (result.flows.size() + result.readers.size() + 1) * kBytesPerFlow +
+                          result.missing_flows.size() * kBytesPerMissingFlow;
+    if (const Result<> charged = check.ChargeBytes(size); !charged) RaiseError(charged.error());
     py::dict flows;
     for (const ReceivedFlow& flow : result.flows) {
       flows[py::int_(flow.id)] = py::memoryview(py::cast(flow, py::return_value_policy::copy));

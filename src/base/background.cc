@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/available_memory.h"
 #include "base/process_local.h"
 #include "base/signal_mask.h"
 
@@ -27,12 +28,13 @@ class BackgroundThreads {
     if (queue.thread_count == kMaxThreadsPerQueue) return;
     ++queue.thread_count;
     try {
+      if (!HasMemoryForThread()) throw std::bad_alloc();
       const ScopedSignalBlock signal_block;
       std::thread([this, queue_id] {
         pthread_setname_np(pthread_self(), "coflow-blocking");
         RunTasks(queue_id, kThreadIdleTimeout);
       }).detach();
-    } catch (const std::system_error&) {
+    } catch (const std::exception&) {
       if (queue.thread_count > 1) {
         --queue.thread_count;
         return;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/admission_limits.h"
+#include "base/available_memory.h"
 #include "client/admin_client.h"
 #include "client/client_impl.h"
 #include "client/flow_source.h"
@@ -28,9 +29,10 @@ Result<> ConvertReply<void>(NodeReply& reply) {
   return ExtractReply<Done>(reply).map([](Done) {});
 }
 
-template <>
-Result<ReadResult> ConvertReply<ReadResult>(NodeReply& reply) {
-  return ExtractReply<FlowData>(reply).map([](FlowData data) {
+Result<ReadResult> ConvertFlowData(FlowData data) {
+  const uint64_t size =
+      data.flows.size() * sizeof(ReceivedFlow) + data.missing_flows.size() * sizeof(FlowId);
+  return ipc::ChargeObjectBytes(size).map([&] {
     ReadResult result{.status = data.status, .missing_flows = std::move(data.missing_flows)};
     result.flows.reserve(data.flows.size());
     for (StoredFlow& flow : data.flows) {
@@ -39,6 +41,12 @@ Result<ReadResult> ConvertReply<ReadResult>(NodeReply& reply) {
     }
     return result;
   });
+}
+
+template <>
+Result<ReadResult> ConvertReply<ReadResult>(NodeReply& reply) {
+  return CatchAllocationFailure(
+      [&] { return ExtractReply<FlowData>(reply).and_then(ConvertFlowData); });
 }
 
 template <typename T>
@@ -68,7 +76,13 @@ ReadRequest MakeReadRequest(const CoflowSpec& spec, std::vector<FlowId> flow_ids
 
 Result<ReadResult> ConvertToReaders(Result<ReadResult> result) {
   if (!result) return result;
-  result->readers.reserve(result->flows.size());
+  const size_t count = result->flows.size();
+  Result<> reserved = CatchAllocationFailure([&] {
+    return ipc::ChargeObjectBytes(count * sizeof(FlowReader)).map([&] {
+      result->readers.reserve(count);
+    });
+  });
+  if (!reserved) return tl::unexpected(std::move(reserved.error()));
   for (ReceivedFlow& flow : std::exchange(result->flows, {}))
     result->readers.emplace_back(std::move(flow));
   return result;

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "base/available_memory.h"
 #include "ipc/time_namespace.h"
 
 namespace coflow {
@@ -507,7 +508,14 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
   if (frame.type == ipc::FrameType::kFlowChunks || frame.type == ipc::FrameType::kFlowFile) {
     return reads_[ipc::FlowAssembler::PeekRequestId(frame)].assembler.HandleFrame(frame);
   }
-  auto message = ipc::DecodeReply(frame);
+  auto message = CatchAllocationFailure([&] { return ipc::DecodeReply(frame); });
+  if (!message && message.error().code == ErrorCode::kResourceExhausted) {
+    // A new connection would repeat the request of a stored coflow, and get the same reply.
+    const uint64_t request_id = ipc::FlowAssembler::PeekRequestId(frame);
+    AcceptSubmissions();
+    if (session_.FindRequest(request_id) != nullptr)
+      message = ipc::ReplyMessage{request_id, MakeOutOfMemoryError()};
+  }
   if (!message) return tl::unexpected(message.error());
   ipc::ShiftTimes(message->reply, -node_clock_offset_.load());
   if (auto* data = std::get_if<FlowData>(&message->reply)) {
@@ -578,6 +586,7 @@ void DaemonConnection::FinishReads() {
 // The pages of a large flow come from the disk, for which this thread must not wait. The verifier
 // is detached for the same reason, so it refers to the connection only weakly.
 void DaemonConnection::StartVerification(uint64_t request_id, IncomingRead read) try {
+  if (!HasMemoryForThread()) return HandleReply(request_id, MakeOutOfMemoryError());
   std::thread([request_id, read = std::move(read), stop = verifier_stop_.get_token(),
                dispatcher = dispatcher_, weak_self = weak_from_this()]() mutable {
     dispatcher->Post([request_id, weak_self, reply = read.TakeReply(stop)]() mutable {
@@ -589,7 +598,7 @@ void DaemonConnection::StartVerification(uint64_t request_id, IncomingRead read)
     });
   }).detach();
   verifying_ids_.insert(request_id);
-} catch (const std::system_error& error) {
+} catch (const std::exception& error) {
   HandleReply(request_id, MakeError(ErrorCode::kResourceExhausted,
                                     "cannot start a thread to verify the flows: {}", error.what())
                               .value());

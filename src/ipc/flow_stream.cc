@@ -1,13 +1,12 @@
 #include "ipc/flow_stream.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <atomic>
 #include <optional>
 
-#include "ipc/available_memory.h"
+#include "base/available_memory.h"
 #include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
 #include "ipc/verified_mapping.h"
@@ -19,6 +18,8 @@ constexpr size_t kFrameTargetBytes = 192 << 10;
 constexpr uint64_t kMinCheckedChunkBytes = 256 << 10;
 // Of all the Reads of the process together.
 constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
+// An upper bound on the Payload of a flow, with its share of that of the frame.
+constexpr uint64_t kFlowObjectBytes = 256;
 
 // An estimate takes longer than a small Read. Returns nothing if a recent one leaves ample memory
 // for `size` more bytes.
@@ -52,14 +53,6 @@ Descriptor ReopenOwnFile(const Payload& payload) {
   if (!status || status->size != payload.GetSize()) return Descriptor();
   const std::string path = fmt::format("/proc/self/fd/{}", region->descriptor);
   return Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-}
-
-// Null if `size` bytes are not available.
-std::shared_ptr<void> AllocatePages(size_t size) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) return nullptr;
-  madvise(address, size, MADV_HUGEPAGE);  // Only a hint. Every page is about to be written.
-  return {address, [size](void* start) { munmap(start, size); }};
 }
 
 }  // namespace
@@ -129,6 +122,25 @@ Result<> FlowStreamWriter::WriteChunks(FrameWriter& writer) {
   return {};
 }
 
+Result<> ObjectMemoryCheck::ChargeBytes(uint64_t size) {
+  if ((unchecked_size_ += size) < kMinCheckedChunkBytes) return {};
+  const std::optional<uint64_t> available_size =
+      EstimateMemoryIfDue(std::max(size, unchecked_size_.exchange(0)));
+  if (!available_size || size + margin_ <= *available_size || CanAllocateBlocks(size + margin_, 0))
+    return {};
+  unchecked_size_ = kMinCheckedChunkBytes;  // So that repetitions do not use up the margin.
+  return MakeError(
+      ErrorCode::kResourceExhausted,
+      "the objects of the flows need {} more bytes, and the job has {} bytes of memory "
+      "available; pass flow_ids (--only) to read fewer",
+      size + margin_, *available_size);
+}
+
+Result<> ChargeObjectBytes(uint64_t size) {
+  static ObjectMemoryCheck check(2 * kMinCheckedChunkBytes);
+  return check.ChargeBytes(size);
+}
+
 uint64_t FlowAssembler::PeekRequestId(const Frame& frame) {
   uint64_t request_id = 0;
   Decoder{frame.body}(request_id);
@@ -136,7 +148,13 @@ uint64_t FlowAssembler::PeekRequestId(const Frame& frame) {
 }
 
 Result<> FlowAssembler::HandleFrame(Frame& frame) {
-  return frame.type == FrameType::kFlowFile ? HandleFile(frame) : HandleChunks(frame);
+  Result<> handled = CatchAllocationFailure([&]() -> Result<> {
+    if (frame.is_truncated) return tl::unexpected(MakeOutOfMemoryError());
+    return frame.type == FrameType::kFlowFile ? HandleFile(frame) : HandleChunks(frame);
+  });
+  if (handled || handled.error().code != ErrorCode::kResourceExhausted) return handled;
+  Fail(std::move(handled.error()));
+  return {};
 }
 
 // The total size is unknown until the last frame, so the margin covers the next interval, and the
@@ -240,6 +258,9 @@ void FlowAssembler::AddFlow(StoredFlow flow, const Result<uint64_t>& actual_chec
                                    flow.checksum, *actual_checksum)
                              .value());
   }
+  const uint64_t growth = flows_.size() == flows_.capacity() ? 2 * flows_.size() : 0;
+  if (auto charged = ChargeObjectBytes(kFlowObjectBytes + growth * sizeof(StoredFlow)); !charged)
+    return Fail(std::move(charged.error()));
   flows_.push_back(std::move(flow));
 }
 
@@ -266,6 +287,10 @@ void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool is_file_mapping,
 }
 
 Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& stop) {
+  return CatchAllocationFailure([&] { return VerifyFlows(stop); });
+}
+
+Result<std::vector<StoredFlow>> FlowAssembler::VerifyFlows(const std::stop_token& stop) {
   if (error_) return tl::unexpected(*error_);
   uint64_t copy_size = 0;
   for (const auto& [flow, is_file_mapping] : large_flows_) {
@@ -297,7 +322,7 @@ void FlowAssembler::RecordError(FlowId flow_id, const Error& error) {
 
 void FlowAssembler::Fail(Error error) {
   if (!error_) error_ = std::move(error);
-  flows_.clear();
+  flows_ = std::vector<StoredFlow>();
   large_flows_.clear();
 }
 

@@ -4,6 +4,7 @@
 // kFlowFile: the request id, flow id, checksum and flow size, with a read-only descriptor.
 #pragma once
 
+#include <atomic>
 #include <stop_token>
 
 #include "ipc/flow_mapper.h"
@@ -36,10 +37,27 @@ class FlowStreamWriter {
   uint64_t flow_offset_ = 0;
 };
 
+// Compares the objects that Reads need for their flows with the available memory. Thread-safe.
+class ObjectMemoryCheck {
+ public:
+  explicit constexpr ObjectMemoryCheck(uint64_t margin) : margin_(margin) {}
+
+  // Call it before allocating `size` bytes. It fails unless the job then has `margin` bytes left.
+  // Small sizes are checked together.
+  Result<> ChargeBytes(uint64_t size);
+
+ private:
+  uint64_t margin_;
+  std::atomic<uint64_t> unchecked_size_ = 0;
+};
+
+// The check of the C++ objects. A language binding has another for its own.
+Result<> ChargeObjectBytes(uint64_t size);
+
 // Collects and verifies the flows of one Read.
 class FlowAssembler {
  public:
-  // Returns the request id of a kFlowChunks or kFlowFile frame.
+  // Returns the request id of a kFlowChunks, kFlowFile or kReply frame.
   static uint64_t PeekRequestId(const Frame& frame);
 
   // Fails only if the frame is malformed; TakeFlows reports an unusable flow.
@@ -61,6 +79,7 @@ class FlowAssembler {
 
   Result<> HandleChunks(Frame& frame);
   Result<> HandleFile(Frame& frame);
+  Result<std::vector<StoredFlow>> VerifyFlows(const std::stop_token& stop);
   void AddFlow(StoredFlow flow, const Result<uint64_t>& actual_checksum);
   void VerifyLargeFlow(StoredFlow flow, bool is_file_mapping, const std::stop_token& stop);
   void RecordError(FlowId flow_id, const Error& error);

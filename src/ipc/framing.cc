@@ -45,6 +45,12 @@ void CollectDescriptors(msghdr& message, std::vector<Descriptor>& descriptors) {
   if (count == 0 && (message.msg_flags & MSG_CTRUNC) != 0) descriptors.emplace_back();
 }
 
+std::shared_ptr<MemoryPayload> TryAllocateBody(size_t size) try {
+  return MemoryPayload::Allocate(size);
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
 }  // namespace
 
 Encoder FrameWriter::BeginFrame(FrameType type, int descriptor, PayloadRef descriptor_owner) {
@@ -203,10 +209,12 @@ Result<> FrameReader::Receive(int socket, MutableBytes scratch, Handler handler)
 
 Result<> FrameReader::Parse(Bytes input, Handler handler) {
   while (!input.empty()) {
-    if (partial_body_) {
-      const MutableBytes rest = partial_body_->GetMutableBytes().subspan(partial_size_);
-      const size_t size = std::min(input.size(), rest.size());
-      std::memcpy(rest.data(), input.data(), size);
+    if (partial_frame_size_ > 0) {
+      const MutableBytes body = partial_body_ ? partial_body_->GetMutableBytes() : truncated_body_;
+      const size_t size = std::min(input.size(), partial_frame_size_ - partial_size_);
+      if (partial_size_ < body.size())
+        std::memcpy(&body[partial_size_], input.data(),
+                    std::min(size, body.size() - partial_size_));
       input = input.subspan(size);
       if (auto handled = AdvancePartialBody(size, handler); !handled) return handled;
       continue;
@@ -224,11 +232,13 @@ Result<> FrameReader::Parse(Bytes input, Handler handler) {
                        kMaxFrameBodyBytes, body_size);
     }
     if (body_size > input.size()) {
-      partial_body_ = MemoryPayload::Allocate(body_size);
+      partial_body_ = TryAllocateBody(body_size);
+      partial_frame_size_ = body_size;
       partial_size_ = 0;
       continue;
     }
-    if (auto handled = Dispatch(input.first(body_size), nullptr, handler); !handled) return handled;
+    if (auto handled = Dispatch({.body = input.first(body_size)}, handler); !handled)
+      return handled;
     input = input.subspan(body_size);
   }
   return {};
@@ -236,15 +246,17 @@ Result<> FrameReader::Parse(Bytes input, Handler handler) {
 
 Result<> FrameReader::AdvancePartialBody(size_t size, Handler handler) {
   partial_size_ += size;
-  if (partial_size_ < partial_body_->GetSize()) return {};
+  if (partial_size_ < partial_frame_size_) return {};
+  partial_frame_size_ = 0;
+  if (!partial_body_) return Dispatch({.body = truncated_body_, .is_truncated = true}, handler);
   const Bytes body = partial_body_->GetResidentBytes();
-  return Dispatch(body, std::exchange(partial_body_, nullptr), handler);
+  return Dispatch({.body = body, .owner = std::exchange(partial_body_, nullptr)}, handler);
 }
 
-Result<> FrameReader::Dispatch(Bytes body, std::shared_ptr<const void> owner, Handler handler) {
+Result<> FrameReader::Dispatch(Frame frame, Handler handler) {
   header_size_ = 0;
   const auto type_byte = static_cast<uint8_t>(header_.back());
-  Frame frame{static_cast<FrameType>(type_byte & ~kDescriptorFlag), body, std::move(owner)};
+  frame.type = static_cast<FrameType>(type_byte & ~kDescriptorFlag);
   if ((type_byte & kDescriptorFlag) != 0) {
     if (descriptors_.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "a frame arrived without its descriptor");

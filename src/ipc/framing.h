@@ -38,6 +38,8 @@ struct Frame {
   std::shared_ptr<const void> owner;
   // Absent if the frame has none; closed if this process had no free descriptor for it.
   std::optional<Descriptor> descriptor;
+  // This process had no memory for the body, so `body` has only its start, with the request id.
+  bool is_truncated = false;
 };
 
 // The output queue of one socket.
@@ -106,17 +108,17 @@ class FrameReader {
   // The same for bytes that are already in memory.
   Result<> Parse(Bytes input, Handler handler);
   // The body size of the frame that has arrived in part, or 0.
-  [[nodiscard]] size_t GetPartialFrameSize() const {
-    return partial_body_ ? partial_body_->GetSize() : 0;
-  }
+  [[nodiscard]] size_t GetPartialFrameSize() const { return partial_frame_size_; }
 
  private:
-  Result<> Dispatch(Bytes body, std::shared_ptr<const void> owner, Handler handler);
+  Result<> Dispatch(Frame frame, Handler handler);
   Result<> AdvancePartialBody(size_t size, Handler handler);
 
   std::array<std::byte, kFrameHeaderBytes> header_{};
   size_t header_size_ = 0;
+  size_t partial_frame_size_ = 0;
   std::shared_ptr<MemoryPayload> partial_body_;
+  std::array<std::byte, 16> truncated_body_{};  // Replaces a `partial_body_` without memory.
   size_t partial_size_ = 0;
   std::vector<Descriptor> descriptors_;
 };

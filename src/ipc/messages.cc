@@ -1,5 +1,6 @@
 #include "ipc/messages.h"
 
+#include "base/available_memory.h"
 #include "ipc/gather_codec.h"
 #include "ipc/payloads.h"
 #include "ipc/time_namespace.h"
@@ -165,6 +166,7 @@ Result<> ValidateLimit(std::string_view name, uint64_t value, uint64_t limit) {
 }  // namespace
 
 Result<> FinishDecoding(const Frame& frame, FrameType type, const Decoder& decoder) {
+  if (frame.is_truncated) return tl::unexpected(MakeOutOfMemoryError());
   if (frame.type == type && decoder.IsValid() && decoder.GetRemainingSize() == 0) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "expected a well-formed frame of type {}, got type {} with {} bytes",

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/available_memory.h"
 #include "base/error.h"
 #include "base/xxh3.h"
 #include "ipc/descriptor.h"
@@ -91,6 +92,7 @@ Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block
   std::vector<std::jthread> threads;
   try {
     while (threads.size() + 1 < std::min(size / kChecksumBytesPerThread, kMaxChecksumThreadCount)) {
+      if (!HasMemoryForThread()) break;
       threads.emplace_back(hash_blocks, MemoryPayload::Allocate(kChecksumBlockBytes));
     }
   } catch (const std::exception&) {  // Fewer threads only take longer.

@@ -12,8 +12,8 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "base/available_memory.h"
 #include "base/process_local.h"
-#include "ipc/available_memory.h"
 
 namespace coflow::ipc {
 namespace {

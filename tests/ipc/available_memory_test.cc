@@ -1,4 +1,4 @@
-#include "ipc/available_memory.h"
+#include "base/available_memory.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -23,8 +23,8 @@ TEST(AvailableMemoryTest, RespectsTheLimitsOfBothCgroupVersions) {
   write_file("memory/jobs/one/memory.limit_in_bytes", "9223372036854771712\n");
   write_file("version2", "0::/jobs/one\n");
   write_file("version1", "5:cpu,cpuacct:/\n4:memory:/jobs/one\n0::/\n");
-  EXPECT_EQ(ipc::EstimateCgroupMemory(root / "version2", root), 8000);
-  EXPECT_EQ(ipc::EstimateCgroupMemory(root / "version1", root), 3000);
+  EXPECT_EQ(EstimateCgroupMemory(root / "version2", root), 8000);
+  EXPECT_EQ(EstimateCgroupMemory(root / "version1", root), 3000);
   std::filesystem::remove_all(root);
 }
 
