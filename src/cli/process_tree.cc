@@ -73,7 +73,7 @@ void ProcessTreeKiller::KillPrograms(std::vector<Program> programs) {
         const bool is_leader = session_id == id;
         if (!output_names.contains(ReadOutputName(*entry)) &&
             !(is_leader && session_ids.contains(getsid(ReadParentId(*entry)))) &&
-            !(partial_session_ids.contains(session_id) &&
+            !((is_leader || partial_session_ids.contains(session_id)) &&
               stopped_ids.contains(ReadParentId(*entry)))) {
           continue;
         }

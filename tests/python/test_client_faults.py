@@ -277,6 +277,7 @@ def test_serve_with_ignored_sigchld(lead, start_serve):
         "setsid {} &",
         """setsid sh -c '"$@" &' - {};""",
         """setsid sh -c '("$@" | cat; :) &' - {};""",
+        """setsid sh -c '(setsid "$@" > /dev/null & wait) &' - {};""",
     ],
     ids=[
         "same_session",
@@ -284,6 +285,7 @@ def test_serve_with_ignored_sigchld(lead, start_serve):
         "orphan_in_new_session",
         "session_without_leader",
         "child_of_orphan",
+        "child_of_orphan_in_new_session",
     ],
 )
 def test_serve_kills_a_child_in_another_process_group(
