@@ -44,7 +44,6 @@ The independent, model-run tests left these, most of them from reading the code.
 - `prune` once did not free the holding of a removed lead within 130 s.
 - The rewrite of facts after an upgrade (K911) checks only the owner's free space, so it may fill a witness. Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
 - After one transient read error, intact copies raise `copies_damaged` at every restart until they are replaced.
-- A timeout of Python's asynchronous `stop_serving` may cancel a handler twice.
 
 ## The independent check
 

@@ -195,6 +195,7 @@ class LoopService(Service):
         self._tokens = itertools.count()
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._requests: dict[int, Request] = {}
+        self._cancelled_tokens: set[int] = set()
         self._cancellations = _native.Notifier()
         self._drain_deadline = self._loop.time()
         self._is_closed = False
@@ -249,6 +250,7 @@ class LoopService(Service):
 
     def _remove_task(self, token: int) -> None:
         del self._tasks[token]
+        self._cancelled_tokens.discard(token)
         if self._is_closed and not self._tasks:
             self._loop.remove_reader(self._cancellations)
 
@@ -257,12 +259,17 @@ class LoopService(Service):
         if request := self._requests.get(token):
             self._queue.finish_handler(request._native)
             if not request._native.watch_cancellation().subscribe(0, self._cancellations, token):
-                self._tasks[token].cancel()
+                self._cancel_task(token)
+
+    def _cancel_task(self, token: int) -> None:
+        """Cancels a task at most once, because a repetition would interrupt its cleanup."""
+        if token in self._tasks and token not in self._cancelled_tokens:
+            self._cancelled_tokens.add(token)
+            self._tasks[token].cancel()
 
     def _cancel_tasks(self) -> None:
         for token in self._cancellations.take_tokens():
-            if task := self._tasks.get(token):
-                task.cancel()
+            self._cancel_task(token)
 
     def _close(self) -> None:
         """A task that has answered its request may run until the timeout of the drain."""
@@ -277,5 +284,5 @@ class LoopService(Service):
             self._loop.remove_reader(self._cancellations)
 
     def _cancel_remaining_tasks(self) -> None:
-        for task in self._tasks.values():
-            task.cancel()
+        for token in self._tasks:
+            self._cancel_task(token)

@@ -82,6 +82,31 @@ def test_task_of_a_handler_is_cancelled(run_with_clients, ending):
         assert (outcome.miss_reason, outcome.absent_shards) == (expected, [0])
 
 
+@pytest.mark.parametrize("cancels_gather", [False, True])
+def test_timeout_of_stop_does_not_cancel_a_task_twice(run_with_clients, cancels_gather):
+    @run_with_clients
+    async def _(lead, shard, other_shard):
+        has_started, is_cancelled, has_cleaned_up = (asyncio.Event() for _ in range(3))
+
+        async def clean_up_slowly(request):
+            has_started.set()
+            try:
+                await asyncio.Future()
+            finally:
+                is_cancelled.set()
+                await asyncio.sleep(0.3)
+                has_cleaned_up.set()
+
+        await shard.serve("test", clean_up_slowly)
+        gather = lead.gather("test", [1], timeout=TIMEOUT)
+        await has_started.wait()
+        if cancels_gather:
+            gather.cancel()
+            await is_cancelled.wait()
+        await shard.stop_serving("test", timeout=0.05)
+        assert has_cleaned_up.is_set()
+
+
 @pytest.mark.parametrize("method", ["stop_serving", "aclose"])
 def test_stop_delivers_the_reply_of_a_running_task(run_with_clients, method):
     @run_with_clients
