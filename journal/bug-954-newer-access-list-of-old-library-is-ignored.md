@@ -12,6 +12,6 @@ user got replies (Q11, Q16). The same happened after the daemon's upgrade from 0
 
 **Fix.** While that order is unknown, a caller on whom the two lists disagree gets `unavailable`, which fails over and names the remedy.
 
-**Cost.** That lasts until one of the processes ends, or another registers; see what remains of K946.
+**Cost.** That lasts until one of the processes ends, or another registers; see K946.
 
 **Tests.** `AccessListRenewalTest.RenewalDoesNotOverrideAListOfUnknownAge` fails without the fix. Script: `clients/upgrade_ignores_newer_access_list`.

@@ -11,7 +11,6 @@ Severity: wrong answer
 
 **Fix.** It compares it with each of them.
 
-**Cost.** As for K954, also between two such processes that first register within 1 s of the daemon's start. The script's setup therefore waits
-for that second; see what remains of K946.
+**Cost.** As for K954, also between two such processes; see K946.
 
 **Tests.** `AccessListRenewalTest.LastRenewalWithoutATimeDoesNotOverrideAnEarlierOne` fails without the fix. Script: `clients/upgrade_reorders_two_old_access_lists`.

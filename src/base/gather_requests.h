@@ -57,6 +57,7 @@ struct AccessList {
   std::vector<uint32_t> allowed_uids;  // Sorted.
   bool allow_all_users = false;
   // Set while the node awaits the renewal of that registration, which counts as ended afterwards.
+  // It is also set if `registration_time` is only the arrival time of a possible renewal.
   std::optional<Time> expiry;
 };
 
@@ -74,7 +75,7 @@ struct ServeRequest {
   ServeOptions options;
   // In a renewal, the last AccessList of the previous connection, if it is of a newer registration.
   std::optional<AccessList> newer_access_list;
-  // Not encoded. The node's driver sets it while the clients of its previous incarnation reconnect.
+  // Not encoded. The node's driver sets it unless the process started after this incarnation.
   bool may_be_renewal = false;
 };
 

@@ -14,8 +14,6 @@ constexpr int kAcceptBatchSize = 16;
 constexpr size_t kReservedConnectionCount = 16;
 constexpr size_t kMaxUnchargedFrameBytes = 64 << 10;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
-// Clients retry 40 ms apart, so those that are running have reconnected after this time.
-constexpr Duration kReconnectionPeriod = std::chrono::seconds(1);
 constexpr size_t kMaxStreamFlowCount = size_t{4} * kMaxFlowCount;
 
 void LogClientWarning(std::string_view message) {
@@ -38,7 +36,9 @@ ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<L
       listener_(std::move(listener)),
       epoll_descriptor_(epoll_descriptor),
       handler_(handler),
-      accept_resume_time_(listener_ ? Time() : kNever) {}
+      accept_resume_time_(listener_ ? Time() : kNever) {
+  if (listener_) earlier_processes_.emplace();
+}
 
 void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind,
                                Time slice_end) {
@@ -200,8 +200,10 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   return StartRequest(connection, handle.request_id, kind).map([&](bool is_accepted) {
     if (!is_accepted) return;
     if (!request) return SendReply(handle, std::move(request.error()));
-    if (auto* serve = std::get_if<ServeRequest>(&*request))
-      serve->may_be_renewal = Clock::now() < reconnection_end_time_;
+    if (auto* serve = std::get_if<ServeRequest>(&*request)) {
+      serve->may_be_renewal =
+          earlier_processes_ && earlier_processes_->MayContainPeer(connection.socket->Get());
+    }
     // The Sends of a query are paced instead of its Open, which renews the AdmissionLimits.
     const auto* open = std::get_if<OpenRequest>(&*request);
     const bool is_query_open = open != nullptr && !IsBulk(open->spec);
@@ -424,7 +426,6 @@ Time ClientServer::Flush() {
   if (accept_resume_time_ != kNever && accept_resume_time_ <= Clock::now()) {
     const bool is_watched =
         ControlEpoll(EPOLL_CTL_ADD, listener_->GetDescriptor(), kFirstToken, EPOLLIN);
-    reconnection_end_time_ = std::min(reconnection_end_time_, Clock::now() + kReconnectionPeriod);
     accept_resume_time_ = is_watched ? kNever : Clock::now() + kAcceptRetryDelay;
   }
   return std::min(accept_resume_time_, write_retry_time_);

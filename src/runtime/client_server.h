@@ -10,6 +10,7 @@
 #include "runtime/client_output.h"
 #include "runtime/credentials.h"
 #include "runtime/listener.h"
+#include "runtime/process_snapshot.h"
 #include "runtime/read_pacer.h"
 #include "store/executor.h"
 
@@ -157,8 +158,8 @@ class ClientServer {
   // Bounds what one client adds to an iteration.
   MemoryPayload scratch_{64 << 10};
   LoadMeter read_load_{Duration::zero()};
-  Time accept_resume_time_;              // kNever while the listener is watched.
-  Time reconnection_end_time_ = kNever;  // See ServeRequest::may_be_renewal.
+  Time accept_resume_time_;                           // kNever while the listener is watched.
+  std::optional<ProcessSnapshot> earlier_processes_;  // With a listener; see ServeRequest.
   ClientAuthenticator authenticator_;
   Result<Duration> clock_offset_ = ipc::ReadTimeNamespaceOffset();  // Read again after a failure.
 };

@@ -109,7 +109,16 @@ TEST_F(AccessListRenewalTest, LastRenewalWithoutATimeDoesNotOverrideAnEarlierOne
 
 TEST_F(AccessListRenewalTest, FirstRegistrationsKeepTheirOrderJustAfterTheStart) {
   Register(1000, host_.GetLocalTime(), {kTestService, {.allow_all_users = true}});
-  RegisterWithoutTime(1001, /*allow_all_users=*/false);
+  RegisterWithoutTime(1001, /*allow_all_users=*/false, /*may_be_renewal=*/false);
+  EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccessListRenewalTest, LateRenewalWithoutATimeDoesNotOverrideAFirstRegistration) {
+  Register(1000, host_.GetLocalTime(), {kTestService});
+  transcript_.RunFor(2s);
+  RegisterWithoutTime(1001, /*allow_all_users=*/true);
+  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
+  host_.GetNode().HandleDisconnect(1001);
   EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
 }
 

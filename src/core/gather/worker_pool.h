@@ -65,6 +65,7 @@ class WorkerPool {
         access_list;  // With the first registration's time, which can precede this incarnation.
     // The time and expiry of the list that the client takes for the newest.
     std::pair<Time, std::optional<Time>> announced;
+    Time arrival_time;
     uint32_t worker_count = 0;
     uint32_t held_count = 0;  // The delivered calls that hold a worker or wait for one.
     bool is_retired = false;
@@ -84,6 +85,8 @@ class WorkerPool {
 
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
   void IdentifyAwaitedRegistration();
+  // Whether `registration` has an unknown time, which can be later than every known one.
+  [[nodiscard]] bool MayBeNewest(const Registration& registration) const;
   void AnnounceAccessList();
   void ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative);
 
@@ -92,6 +95,7 @@ class WorkerPool {
   std::list<Registration> registrations_;           // From the oldest to the newest.
   absl::btree_map<uint64_t, Delivery> deliveries_;  // By call id.
   std::optional<AccessList> awaited_list_;
+  bool is_awaited_time_exact_ = false;
   HandlerTimeModel model_;
   uint32_t worker_count_ = 0;
   Histogram queue_seconds_{kCallSecondsBounds};

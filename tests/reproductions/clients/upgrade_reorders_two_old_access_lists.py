@@ -23,7 +23,7 @@ def run_scenario(cluster, is_control):
     new_path = shutil.copy(cluster.cli_path, cluster.directory / "coflow")
     old_path = shutil.copy(f"{os.environ[BUILD_VARIABLE]}/bin/coflow", cluster.directory / "old")
     newer_path = new_path if is_control else old_path
-    time.sleep(1.5)  # Earlier registrations could be renewals, and so have no known order.
+    time.sleep(1.5)
     for cluster.cli_path, flags in (old_path, ["--allow-all-users"]), (newer_path, []):
         service = cluster.start_cli(1, "serve", "db", *flags, "--", "echo", "rows", user=OWNER_UID)
         require(service.stdout.readline(), "serve did not start")
