@@ -222,6 +222,9 @@ void Witness::NoteUnstoredSet(Replica& replica, HostId peer, const WitnessOpenFr
 Witness::Replica* Witness::FindSession(HostId peer, HostId owner, uint64_t session) {
   const auto found = replicas_.find(owner);
   if (found != replicas_.end() && session != 0 && found->second.session.id == session) {
+    // A deputy that is still searching would not learn that the coordinator has returned.
+    if (peer != services_.options.host && services_.options.membership->Contains(peer))
+      found->second.deputy.reset();
     RecordContact(found->second, peer);
     return &found->second;
   }

@@ -368,18 +368,22 @@ bool WitnessGroup::FinishSearch() {
   const WitnessSet& set = GetWitnessSet();
   if (set.version == FactVersion{}) return CreateFirstSet();
   const std::vector<HostId>& witnesses = GetWitnesses();
-  const auto has_quorum = [&](auto predicate) {
-    return HasQuorum(Quorum::kWrite, witnesses,
-                     [&](HostId host) { return ConvertToVote(IsEligible(host), predicate(host)); });
-  };
   if (!IsOwner()) {
     if (!IsWitness(set, services_.options.host)) Resign();
+    // Its ballot would end the owner's session, so it first needs the quorum that can elect it.
     return state_ == CoordinatorState::kSearching &&
-           has_quorum([&](HostId host) { return search.HasResponded(host); });
+           HasQuorum(Quorum::kRead, witnesses, [&](HostId host) {
+             return ConvertToVote(!IsVoteWaived(host),
+                                  IsEligible(host) && search.HasResponded(host));
+           });
   }
   if (IsSetForgotten()) return search.HasAllResponses();
   const auto is_informed = [&](HostId host) { return informed_hosts_.contains(host); };
-  if (!has_quorum(is_informed) || std::ranges::none_of(witnesses, is_informed))
+  const auto get_vote = [&](HostId host) {
+    return ConvertToVote(IsEligible(host), is_informed(host));
+  };
+  if (!HasQuorum(Quorum::kWrite, witnesses, get_vote) ||
+      std::ranges::none_of(witnesses, is_informed))
     return search.IsFinished();
   size_t witness_count = 0;
   bool is_awaited = false;
