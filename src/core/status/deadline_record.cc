@@ -87,7 +87,11 @@ Time DeadlineRecord::GetCorrectionTime(Time deadline) const {
   Time time = is_converted ? now + (deadline - now) * 3 / 4 : kNever;
   if (facts_.GetExportErrorRate() > kMaxExportErrorRate ||
       (is_converted && Scale(age, kMaxExportErrorRate) < kMaxReadingError)) {
-    time = std::min(time, now + std::max(age, kLazyDelay));
+    // The corrections of older coflows coincide, and so share their datagrams and commits.
+    constexpr Duration kBatchInterval = 50ms;
+    Time next_time = now + std::max(age, kLazyDelay);
+    if (age >= 16 * kBatchInterval) next_time -= next_time.time_since_epoch() % kBatchInterval;
+    time = std::min(time, next_time);
   }
   return time;
 }
