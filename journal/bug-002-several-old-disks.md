@@ -15,7 +15,7 @@ diagnosed. Seeds 1123 and 88130477 pass, but other changes have altered their ru
 
 A resuming lead also polls its receivers and listed senders before it decides anything, and adopts the decision and the outcome that they, or any host's Report, name.
 A receiver that is catching up does not acknowledge that poll, unless it already knows more than the lead (seed 2842). A sender names a
-success while it holds a copy, and a miss while that is among its last 4,096; it keeps both only in memory.
+success while it holds a copy, and a miss while that is among its last 4,096; it keeps both only in memory. Applied to commit bc1f499, that makes seed 217 pass.
 
 An owner adopts the releases of a witness that it compares only after its catch-up, and has a replaced witness keep its replica until then.
 That shortens the wrong answer, but cannot prevent it. It adopts only records of the same attempts, and never the mere absence of a fact.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: lost data
-Remaining: It still does if its declared removal lowered a quorum meanwhile, as in a cluster of three, and it then returns with its disk, or if the wall clock has gone backward.
+Remaining: It still does if most witnesses were declared removed meanwhile, as in a cluster of two, and one returns with its disk, or if the wall clock has gone backward.
 
 **Found by** reading the code for K839, and then shown on real daemons.
 
@@ -13,13 +13,15 @@ restart that this error asks for, the new coflows are gone.
 **Cause.** The restore also undid the epochs, so the new facts had lower versions than the third witness's watermark, and counted as erased.
 
 **Fix.** An owner's first ballot after its search is at least the Unix time of its start in seconds. Any higher ballot is legal in Paxos, so
-no promise inside the fault model depends on that clock. An owner without witnesses, with no majority apart from waived ones, or whose
-witnesses have lost its set, keeps the next epoch: its election may have missed the current witnesses, which must still supersede it.
+no promise inside the fault model depends on that clock. An owner keeps the next epoch if it has no witnesses, or most of them are waived or have
+lost its set: its election may have missed the current witnesses, which must still supersede it.
 
-The epoch can still go backward if the wall clock is behind an earlier start's, or there was more than one election a second since that
-start, or in those excepted cases.
+Raising the epoch despite any waiver was tried. `operations/removed_unrestored_witness_of_two_hosts` then holds, but
+`LostCommitTest.OwnerWhoseOnlyWitnessIsWaivedIsSupersededByItsLaterWitnesses` loses every flow since its backup, after only one restored disk. The owner
+has the same disk, the same cluster file and no response in both runs, so no choice of its epoch is right in both.
 
-Those cases need several restored disks, and are a part of K2.
+The epoch can also go backward if the wall clock is behind an earlier start's, or there was more than one election a second since that
+start. No running host then has anything that is later than the backups. All these cases need several restored disks, and are a part of K2.
 
 **Cost.** The facts that only the third witness has are overwritten, except for its releases. That already happened if no election lay
 between the backup and the restore.
@@ -28,5 +30,5 @@ between the backup and the restore.
 Also `LostCommitTest.WitnessThatMissedARestoreErasesNoLaterCoflow` and `operations/unrestored_witness_erases_later_coflows`. Both
 failed without the fix.
 So did `LostCommitTest.WitnessThatWasRemovedDuringARestoreErasesNoLaterCoflow` and `operations/removed_unrestored_witness_erases_later_coflows`
-while any waived witness kept the epoch low.
-`operations/removed_unrestored_witness_of_three_hosts` is expected to fail.
+while any waived witness kept the epoch low, as did `operations/removed_unrestored_witness_of_three_hosts`.
+`operations/removed_unrestored_witness_of_two_hosts` is expected to fail.

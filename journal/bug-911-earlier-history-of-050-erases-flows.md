@@ -30,3 +30,4 @@ restart before the merge, still erased the facts of 0.5.0.
 `upgrade_after_rollback_trusts_earlier_directory`, `upgrade_deputy_trusts_directory_before_rollback` and
 `upgrade_restart_trusts_earlier_directory`. The simulator cannot start history 0.
 `operations/upgrade_without_space_leaves_facts_of_050` failed without the slices, and `store/upgrade_fills_disks_with_rewritten_facts` without the limit.
+`operations/upgrade_with_lasting_lack_of_space` is expected to fail.

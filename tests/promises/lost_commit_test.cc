@@ -198,23 +198,52 @@ TEST_F(LostCommitTest, WitnessThatReturnsAfterTheCatchUpRestoresARelease) {
 }
 
 TEST_F(LostCommitTest, WitnessThatWasRemovedDuringARestoreErasesNoLaterCoflow) {
-  StartCluster(4);
+  for (const HostId late_host : {2, 3}) {
+    SCOPED_TRACE(late_host);
+    StartCluster(late_host + 1);
+    sender = 1;
+    StoreCoflow();
+    cluster->RunFor(3s);
+    Snapshots snapshots = TakeSnapshots({0, 1, 2});
+    snapshots.erase(late_host);
+    for (int restart_count = 0; restart_count < 4; ++restart_count) {
+      Restart(0);
+      cluster->RunFor(3s);
+    }
+    GetHost(late_host).Kill();
+    cluster->SetMembers({late_host}, false);
+    RestoreTogether(snapshots);
+    cluster->RunFor(3s);
+    const Coflow coflow = StoreCoflow();
+    AddHosts({late_host});
+    cluster->RunFor(20s);
+    EXPECT_EQ(GetReadError(coflow), std::nullopt);
+    Restart(0);
+    EXPECT_EQ(GetReadError(coflow), std::nullopt);
+  }
+}
+
+// The restored cluster file declares host 1 removed, and lacks the hosts that were added later.
+TEST_F(LostCommitTest, OwnerWhoseOnlyWitnessIsWaivedIsSupersededByItsLaterWitnesses) {
+  StartCluster(5, {2, 3, 4});
   sender = 1;
   StoreCoflow();
   cluster->RunFor(3s);
-  const Snapshots snapshots = TakeSnapshots({0, 1, 2});
-  for (int restart_count = 0; restart_count < 4; ++restart_count) {
-    Restart(0);
-    cluster->RunFor(3s);
-  }
-  GetHost(3).Kill();
-  cluster->SetMembers({3}, false);
-  RestoreTogether(snapshots);
-  cluster->RunFor(3s);
-  const Coflow coflow = StoreCoflow();
-  AddHosts({3});
+  const Snapshots snapshots = TakeSnapshots({0});
+  RemoveHosts({1});
+  AddHosts({2, 3, 4});
   cluster->RunFor(20s);
-  EXPECT_EQ(GetReadError(coflow), std::nullopt);
+  Restart(0);
+  cluster->RunFor(3s);
+  sender = 4;
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  for (const HostId host : {0, 2, 3, 4}) GetHost(host).Kill();
+  cluster->OmitMembers({2, 3, 4});
+  RestoreTogether(snapshots);
+  cluster->RunFor(10s);
+  AddHosts({2, 3, 4});
+  cluster->RunFor(20s);
   Restart(0);
   EXPECT_EQ(GetReadError(coflow), std::nullopt);
 }

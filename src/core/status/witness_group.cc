@@ -726,7 +726,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     storeless_hosts_.insert(peer);
     return;
   }
-  if (HandleOtherHistory(peer, frame, is_search)) return;
+  if (HandleOtherHistory(peer, frame, is_search) || DiscardForkedSet(frame)) return;
   if (ResignIfNotNew(frame.witnesses) || ResignIfSuperseded(frame.watermark)) return;
   // A daemon commits before its first watermark. The scan would find that only after the election,
   // when this one already overwrites the replicas.

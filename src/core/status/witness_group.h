@@ -186,6 +186,8 @@ class WitnessGroup {
   void StartHistory();
   // Returns true if `frame` is of another history than the set.
   bool HandleOtherHistory(HostId peer, const WitnessStateFrame& frame, bool is_search);
+  // Returns true if `frame`, which is of the same history, has replaced the set.
+  bool DiscardForkedSet(const WitnessStateFrame& frame);
   void SwitchHistory(const WitnessSet& witnesses);
   // Makes the set merge the histories that `previous` has merged or is merging.
   void InheritHistories(const Lineage& previous);

@@ -66,6 +66,19 @@ bool WitnessGroup::HandleOtherHistory(HostId peer, const WitnessStateFrame& fram
   return true;
 }
 
+// An old disk whose witnesses were all waived can end its set without any vote. If that had been
+// the current set, no incarnation with a later epoch could have written under an older one.
+bool WitnessGroup::DiscardForkedSet(const WitnessStateFrame& frame) {
+  const WitnessSet& set = GetWitnessSet();
+  if (!IsOwner() || state_ != CoordinatorState::kSearching || !GetWitnesses().empty() ||
+      frame.witnesses.version >= set.version || frame.witnesses.version == FactVersion{} ||
+      frame.watermark.epoch <= set.version.epoch) {
+    return false;
+  }
+  SwitchHistory(frame.witnesses);
+  return true;
+}
+
 void WitnessGroup::JoinOtherHistory() {
   COFLOW_CHECK(other_set_.has_value());
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): see the check.
@@ -135,16 +148,8 @@ void WitnessGroup::RaiseEpoch() {
         search_ && search_->HasResponded(host) && !informed_hosts_.contains(host);
     return lacks_set || IsVoteWaived(host) ? Vote::kNo : Vote::kYes;
   };
-  // With a majority left, the election needs the same votes as if the waived hosts were silent.
-  const auto needs_majority = [&](const Voters& voters) {
-    return HasUnwaivedMajority(voters.witnesses) && HasUnwaivedMajority(ListVoters(voters));
-  };
-  if (!IsOwner() || GetWitnesses().empty() ||
-      (std::ranges::any_of(GetWitnesses(), std::bind_front(&WitnessGroup::IsVoteWaived, this)) &&
-       !HoldsForBothSides(GetWitnessSet(), needs_majority)) ||
-      !HasQuorum(Quorum::kWrite, GetWitnesses(), get_vote)) {
+  if (!IsOwner() || GetWitnesses().empty() || !HasQuorum(Quorum::kWrite, GetWitnesses(), get_vote))
     return;
-  }
   const int64_t seconds =
       std::clamp<int64_t>(services_.options.start_unix_seconds, 0, kMaxClockEpoch);
   epoch = std::max(epoch, (uint64_t{history} << kHistoryIdShift) + seconds);

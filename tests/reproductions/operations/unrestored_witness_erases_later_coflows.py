@@ -37,7 +37,7 @@ def check_restore(
             cluster.write_cluster_file(host, range(late_host), f"removed_host_ids = [{late_host}]")
         cluster.start_host(host)
     time.sleep(2)
-    spec, payload = cluster.store_coflow(2, RECEIVER, SENDER, RECEIVER)
+    spec, payload = cluster.store_coflow(2, RECEIVER, min(SENDER, late_host - 1), RECEIVER)
     for host in range(late_host):
         cluster.reload_host(host, hosts)
     cluster.start_host(late_host)

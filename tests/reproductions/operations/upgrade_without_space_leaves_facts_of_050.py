@@ -20,7 +20,7 @@ from upgrade_after_rollback_erases_flows_of_050 import (
 FREE_BYTES = 200_000
 
 
-def check_upgrade(cluster, options) -> str | None:
+def check_upgrade(cluster, options, frees_space: bool = True) -> str | None:
     mount_point = cluster.get_path(RESTORED_HOST, "data").parent
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", mount_point], check=True)
 
@@ -33,7 +33,8 @@ def check_upgrade(cluster, options) -> str | None:
                 filler_path.write_bytes(bytes(shutil.disk_usage(mount_point).free - FREE_BYTES))
             cluster.start_host(host)
         time.sleep(3)
-        filler_path.unlink()
+        if frees_space:
+            filler_path.unlink()
         time.sleep(3)
         wait_for_gauges(cluster)
 
@@ -43,4 +44,5 @@ def check_upgrade(cluster, options) -> str | None:
         subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
-run_scenario(check_upgrade, __doc__, add_options=add_options)
+if __name__ == "__main__":
+    run_scenario(check_upgrade, __doc__, add_options=add_options)
