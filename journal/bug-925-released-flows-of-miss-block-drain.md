@@ -3,7 +3,7 @@
 Status: partly fixed
 Severity: other
 
-Remaining: A restart of the receiver forgets the releases of flows that had not arrived, so the storage stays until they are repeated or the retention ends
+Remaining: If the receiver lacks the list of the missing flows, as after the loss of its disk, releases by id end no missed coflow before its retention
 
 **Found by** the independent, model-run test of stored coflows.
 
@@ -11,12 +11,11 @@ Remaining: A restart of the receiver forgets the releases of flows that had not 
 
 **Cause.** Only a sealed manifest counted as wholly released, and a flow that had not arrived has no entry that could record its release.
 
-**Fix.** The holding of a failed coflow remembers which of its missing flows a `Release` has named, and is released with the last of its
+**Fix.** The holding of a failed coflow logs which of its missing flows a `Release` has named, and is released with the last of its
 listed flows.
 
-**Cost.** That is kept in memory only. If the receiver restarts between those calls, or never had the list, the job must repeat them or
-release without ids.
+**Cost.** A new record type, 21. The list of the missing flows is only on the receiver's disk. Without it, the job must release without ids.
 
-**Tests.** `EndedCoflowTest.ReleaseOfEachFlowFreesAMissedCoflow` fails without the fix. Script:
-`history/released_flows_of_miss_block_drain`.
-`store/restart_forgets_release_of_missing_flow` is expected to fail.
+**Tests.** `EndedCoflowTest.ReleaseOfEachFlowFreesAMissedCoflow` and `.ReleaseOfAMissingFlowSurvivesARestart` fail without the fix. Scripts:
+`history/released_flows_of_miss_block_drain` and `store/restart_forgets_release_of_missing_flow`.
+`store/disk_loss_forgets_release_of_missing_flow` is expected to fail.

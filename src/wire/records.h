@@ -22,11 +22,28 @@ enum class GroupKind : uint8_t {
   kUpgrade,
   kClock,
   kCopyTombstone,
+  kScrubPosition,
 };
 
 constexpr Group MakeGroup(uint64_t key, GroupKind kind) {
   return {key, static_cast<uint8_t>(kind)};
 }
+
+// NOLINTBEGIN(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
+struct CopyId {
+  CoflowKey key = 0;
+  HostId receiver = 0;
+  FlowId flow_id = 0;
+  uint64_t checksum = 0;
+
+  auto operator<=>(const CopyId&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, receiver, flow_id, Fixed64{checksum});
+  }
+};
+// NOLINTEND(modernize-use-nullptr)
 
 // kInbound: a small flow with its payload, or the durable prefix of a blob. The last one counts.
 struct FlowRecord {
@@ -155,12 +172,48 @@ struct CopyTombstoneRecord {
   }
 };
 
+// kCopy or kInbound: bytes that an earlier record of the group marks as suspect have proved intact.
+struct IntactRecord {
+  CopyId id;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(id);
+  }
+};
+
+// kScrubPosition: how far the scrubber's checksum pass has come. The last one counts.
+struct ScrubPositionRecord {
+  // The next received flow. Without `flow_index`, the pass has reached the copies.
+  CoflowKey key = 0;
+  std::optional<uint64_t> flow_index;
+  CopyId last_copy;
+  // The flow or copy of which only a prefix is verified, unless `verifier_state` is empty.
+  CopyId unfinished_id;
+  std::vector<uint64_t> verifier_state;  // See PayloadVerifier::ExportState.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, flow_index, last_copy, unfinished_id, verifier_state);
+  }
+};
+
+// kInbound: a Release has named these flows of the group's FlowListRecord.
+struct MissingFlowReleaseRecord {
+  std::vector<FlowId> flow_ids;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(flow_ids);
+  }
+};
+
 // The order is the disk format: append only.
 using Record =
     std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord, legacy::TombstoneRecord,
                  legacy::CopyRecord, legacy::LeadRecord, FlowListRecord, legacy::WitnessRecord,
                  legacy::RemovalRecord, FlowBatchRecord, SpecRecord, CopyRecord, FactRecord,
                  legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord, UpgradeRecord, ClockRecord,
-                 CopyTombstoneRecord>;
+                 CopyTombstoneRecord, IntactRecord, ScrubPositionRecord, MissingFlowReleaseRecord>;
 
 }  // namespace coflow

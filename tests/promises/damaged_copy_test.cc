@@ -295,5 +295,64 @@ TEST_F(InPlaceRepairTest, BlobIsVerifiedAgainAfterAFailedRepair) {
   EXPECT_EQ(receiver.GetMetrics().flows_lost, 0);
 }
 
+TEST_F(DamagedCopyTest, RestartDoesNotSuspectBytesThatHaveProvedIntact) {
+  for (const HostId host : {kReceiverHost, kHolderHost}) {
+    SCOPED_TRACE(host);
+    Start({.host_count = 8});
+    StoreFlows(1, kBlobBytes);
+    DropFrames<CopyOfferFrame>(INT_MAX);
+    MemoryFileSystem& disk = GetHost(host).GetFileSystem();
+    const std::string name = FindBlobName(host);
+    ASSERT_TRUE(disk.Rename(name, "unreadable"));
+    cluster->RunFor(2s);
+    ASSERT_TRUE(disk.Rename("unreadable", name));
+    cluster->RunFor(10s);
+    GetHost(host).StallPayloadReads(SIZE_MAX);  // A suspect would now get no verdict.
+    Restart(host);
+    cluster->RunFor(500ms);
+    EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+    EXPECT_EQ(GetHost(host).GetMetrics().copies_damaged, host == kHolderHost ? 1 : 0);
+  }
+}
+
+TEST_F(DamagedCopyTest, ChecksumPassContinuesAfterARestart) {
+  for (const HostId host : {kReceiverHost, kHolderHost}) {
+    for (const bool is_damaged : {false, true}) {
+      SCOPED_TRACE(testing::Message() << host << " " << is_damaged);
+      Start({.host_count = 3, .fabric = {.link_mbps = 10'000}});
+      StoreFlows(1, 60 << 20);  // A pass takes eight ticks, and each run has at most seven.
+      MemoryFileSystem& disk = GetHost(host).GetFileSystem();
+      ASSERT_TRUE(!is_damaged || disk.CorruptByte(FindBlobName(host), flow_size - 2));
+      for (int run_count = 0; run_count < 2; ++run_count) {
+        Restart(host);
+        cluster->RunFor(37s);
+      }
+      const NodeMetrics metrics = GetHost(host).GetMetrics();
+      EXPECT_EQ(metrics.flows_recovered + metrics.copies_damaged, is_damaged ? 1 : 0);
+    }
+  }
+}
+
+TEST_F(DamagedCopyTest, ChecksumPassOverSmallFlowsContinuesAfterARestart) {
+  constexpr size_t kFlowCount = 8000;  // A pass takes eight ticks.
+  for (const HostId host : {kReceiverHost, kHolderHost}) {
+    SCOPED_TRACE(host);
+    Start({.host_count = 3});
+    CreateFlows(kFlowCount, 100);
+    for (const ExpectedFlow& flow : std::span(stored.flows).first(kFlowCount - 1))
+      Send(stored, flow, flow_size);
+    cluster->RunFor(5s);
+    Send(stored, stored.flows.back(), kBlobBytes);
+    ExpectOnTime(stored);
+    ASSERT_TRUE(GetHost(host).GetFileSystem().CorruptByte(FindBlobName(host), 0));
+    for (int run_count = 0; run_count < 2; ++run_count) {
+      Restart(host);
+      cluster->RunFor(37s);
+    }
+    const NodeMetrics metrics = GetHost(host).GetMetrics();
+    EXPECT_EQ(metrics.flows_recovered + metrics.copies_damaged, 1);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -263,5 +263,24 @@ TEST_F(EndedCoflowTest, ReleaseOfEachFlowFreesAMissedCoflow) {
   EXPECT_EQ(GetHost(4).GetMetrics().inbound_coflows, 0U);
 }
 
+TEST_F(EndedCoflowTest, ReleaseOfAMissingFlowSurvivesARestart) {
+  for (const bool has_stored_flow : {false, true}) {
+    SCOPED_TRACE(has_stored_flow);
+    Coflow coflow = Create(0, {.timeout = 3600s, .flows = {{0, 4, 1}, {1, 4, 1}, {2, 4, 1}}});
+    Open(coflow);
+    if (has_stored_flow) Send(coflow, coflow.flows[0], 1000);
+    cluster->RunFor(1s);
+    Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+    for (const FlowId id : {1, 0, 2}) {
+      EXPECT_EQ(GetHost(4).GetMetrics().inbound_coflows, 1U);
+      ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {id}})), std::nullopt);
+      GetHost(4).LosePower();
+      ASSERT_TRUE(GetHost(4).Start());
+      cluster->RunFor(2s);
+    }
+    ASSERT_EQ(GetHost(4).GetMetrics().inbound_coflows, 0U);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

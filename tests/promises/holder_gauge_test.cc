@@ -51,5 +51,22 @@ TEST_F(HolderGaugeTest, NoCopyOutlastsTheDrainOfItsReceiver) {
   EXPECT_EQ(cluster->SumMetrics().held_copies, 0);
 }
 
+TEST_F(HolderGaugeTest, RestartedHolderLearnsOfReleasesBeforeTheReceiverHasDrained) {
+  StoreFlows(10, 1000);
+  cluster->RunFor(3s);
+  GetHost(kHolderHost).Kill();
+  ASSERT_EQ(GetError(GetHost(kReceiverHost).Submit(ReleaseRequest{stored.spec})), std::nullopt);
+  cluster->RunFor(200ms);
+  ASSERT_TRUE(GetHost(kHolderHost).Start());
+  WaitForRepair(kHolderHost, 10s);
+  GetHost(kReceiverHost).SetDraining(true);
+  ASSERT_TRUE(
+      cluster->RunUntil([&] { return CountDrainWork(GetHost(kReceiverHost).GetMetrics()) == 0; }));
+  GetHost(kReceiverHost).Kill();
+  cluster->OmitMembers({kReceiverHost});
+  cluster->RunFor(120s);
+  EXPECT_EQ(cluster->SumMetrics().held_copies, 0);
+}
+
 }  // namespace
 }  // namespace coflow

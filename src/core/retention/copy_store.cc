@@ -86,8 +86,20 @@ bool CopyStore::RestoreSuspect(const CopyRecord& record, Group group) {
   // A small copy is never a blob, so its replacement was restored instead.
   if (copy == nullptr || copy->group_key != group.key)
     return record.attempt.size <= kMaxLoggedFlowBytes;
-  if (!std::exchange(copy->is_logged_as_suspect, true)) restored_suspects_.push_back(id);
+  copy->is_logged_as_suspect = true;
+  restored_suspects_.insert(id);
   return true;
+}
+
+void CopyStore::RestoreIntact(const CopyId& id, Group group) {
+  if (Copy* copy = FindCopy(id); copy != nullptr && copy->group_key == group.key)
+    copy->is_logged_as_suspect = false;
+}
+
+void CopyStore::LogIntact(const CopyId& id) {
+  Copy& copy = *FindCopy(id);
+  if (std::exchange(copy.is_logged_as_suspect, false))
+    log_.AppendRecord(MakeGroup(copy.group_key, GroupKind::kCopy), IntactRecord{id});
 }
 
 void CopyStore::LogSuspect(const CopyId& id) {
@@ -136,7 +148,8 @@ void CopyStore::FinishReplay() {
 }
 
 std::vector<CopyId> CopyStore::ListMissingBlobs() {
-  std::vector<CopyId> ids = std::exchange(restored_suspects_, {});
+  std::vector<CopyId> ids(restored_suspects_.begin(), restored_suspects_.end());
+  restored_suspects_.clear();
   std::erase_if(ids, [&](const CopyId& id) { return !FindCopy(id)->is_logged_as_suspect; });
   for (const CopyId& id : blobs_) {
     const Copy& copy = *FindCopy(id);

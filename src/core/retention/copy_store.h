@@ -16,17 +16,6 @@
 
 namespace coflow {
 
-// NOLINTBEGIN(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
-struct CopyId {
-  CoflowKey key = 0;
-  HostId receiver = 0;
-  FlowId flow_id = 0;
-  uint64_t checksum = 0;
-
-  auto operator<=>(const CopyId&) const = default;
-};
-// NOLINTEND(modernize-use-nullptr)
-
 inline CopyId MakeCopyId(CoflowKey key, HostId receiver, const Attempt& attempt) {
   return {key, receiver, attempt.flow_id, attempt.checksum};
 }
@@ -66,6 +55,7 @@ class CopyStore {
   void RestoreCopy(const CopyRecord& record, Group group, PayloadRef payload);
   // For a record without a payload. Returns false unless it is one of LogSuspect.
   bool RestoreSuspect(const CopyRecord& record, Group group);
+  void RestoreIntact(const CopyId& id, Group group);
   void RestoreBatch(const CopyBatchRecord& record, Group group, const PayloadRef& payload);
   void FinishReplay();
   // The restored copies for which Store::IsBlobMissing, and those of LogSuspect.
@@ -87,6 +77,10 @@ class CopyStore {
   // Starts the heartbeats for a coflow of which this host has copies, which otherwise takes a
   // second.
   void MarkIdle(CoflowKey key, HostId receiver);
+  // This host can have missed releases before its start, and `peer` can be about to leave.
+  void HandleFirstContact(HostId peer) {
+    if (idle_sets_.contains(peer)) SendHeldCopies(peer);
+  }
   void EraseCopy(const CopyId& id);
   // Erases the copies of all attempts of the flow.
   void EraseFlow(CoflowKey key, HostId receiver, FlowId flow_id);
@@ -99,6 +93,8 @@ class CopyStore {
   // Repeats the record without a payload, so that the next start checks it unless it is replaced
   // before.
   void LogSuspect(const CopyId& id);
+  // Undoes LogSuspect.
+  void LogIntact(const CopyId& id);
   void SetPartners(const CopyId& id, const CopyPartners& partners);
   // `source` has offered the copy. Unless it is the receiver, it becomes the copy's first partner.
   void NoteSource(const CopyId& id, HostId source);
@@ -207,7 +203,7 @@ class CopyStore {
   absl::flat_hash_map<uint64_t, uint32_t> batch_copy_counts_;  // By the key of the group.
   uint64_t group_count_ = 0;
   std::vector<Group> duplicate_groups_;  // Found by the replay.
-  std::vector<CopyId> restored_suspects_;
+  absl::btree_set<CopyId> restored_suspects_;
   std::map<HostId, IdleSets> idle_sets_;
   HostId next_receiver_ = 0;
   Timer heartbeat_timer_;

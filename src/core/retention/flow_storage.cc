@@ -103,6 +103,16 @@ void FlowStorage::LogSuspect(const Attempt& attempt) {
   log_.GetStore().RequestSync();
 }
 
+void FlowStorage::LogIntact(const Attempt& attempt) {
+  AppendRecord(
+      IntactRecord{{group_.key, services_.options.host, attempt.flow_id, attempt.checksum}},
+      nullptr);
+}
+
+void FlowStorage::LogMissingFlowReleases(std::vector<FlowId> flow_ids) {
+  if (!flow_ids.empty()) AppendRecord(MissingFlowReleaseRecord{std::move(flow_ids)}, nullptr);
+}
+
 uint64_t FlowStorage::TakeProgress(const Attempt& attempt) {
   const auto entry = restored_progress_.extract(attempt.flow_id);
   return entry && entry.mapped().attempt == attempt ? entry.mapped().durable_size : 0;

@@ -33,7 +33,10 @@ class FlowStorage {
   void LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size);
   // The next start then checks the stored bytes of `attempt`, unless they are replaced before.
   void LogSuspect(const Attempt& attempt);
+  // Undoes LogSuspect.
+  void LogIntact(const Attempt& attempt);
   void LogMissingFlows(const std::vector<FlowId>& flow_ids);
+  void LogMissingFlowReleases(std::vector<FlowId> flow_ids);
   // The prefix of `attempt` that an earlier incarnation left in its blob. Only the first call for a
   // flow can find one.
   uint64_t TakeProgress(const Attempt& attempt);

@@ -56,6 +56,19 @@ Holding::Holding(Inventory& inventory, const CoflowSpec& coflow_spec, CoflowKey 
       trim_timer(inventory.services_.timers,
                  [this, &inventory] { inventory.EraseManifest(*this); }) {}
 
+std::vector<FlowId> Holding::ReleaseMissingFlows(std::span<const FlowId> flow_ids) {
+  std::vector<FlowId> released_ids;
+  if (state != HoldingState::kExpiring || !missing_flows) return released_ids;
+  if (!unreleased_missing_flows) {
+    unreleased_missing_flows =
+        std::make_unique<absl::flat_hash_set<FlowId>>(missing_flows->begin(), missing_flows->end());
+  }
+  for (const FlowId flow_id : flow_ids) {
+    if (unreleased_missing_flows->erase(flow_id) > 0) released_ids.push_back(flow_id);
+  }
+  return released_ids;
+}
+
 Holding* Inventory::FindHolding(CoflowKey key) const {
   const auto found = holdings_.find(key);
   return found == holdings_.end() ? nullptr : found->second.get();
@@ -241,13 +254,14 @@ void Inventory::RecordAssignment(Holding& holding, uint32_t flow_count) {
 
 void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids) {
   Manifest& manifest = *holding.manifest;
-  if (holding.state == HoldingState::kExpiring && holding.missing_flows &&
-      !holding.unreleased_missing_flows) {
-    holding.unreleased_missing_flows = std::make_unique<absl::flat_hash_set<FlowId>>(
-        holding.missing_flows->begin(), holding.missing_flows->end());
-  }
+  const bool is_first_release = !holding.unreleased_missing_flows;
+  std::vector<FlowId> released_ids = holding.ReleaseMissingFlows(flow_ids);
+  // The end of a coflow without any stored flow logs no list.
+  if (is_first_release && holding.unreleased_missing_flows && holding.missing_flows &&
+      manifest.GetFlows().empty())
+    holding.storage.LogMissingFlows(*holding.missing_flows);
+  holding.storage.LogMissingFlowReleases(std::move(released_ids));
   for (const FlowId flow_id : flow_ids) {
-    if (holding.unreleased_missing_flows) holding.unreleased_missing_flows->erase(flow_id);
     const ManifestFlow* flow = manifest.FindFlow(flow_id);
     if (flow != nullptr && flow->state != FlowState::kReleased) {
       manifest.SetFlowState(*flow, FlowState::kReleased);

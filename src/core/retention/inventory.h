@@ -65,6 +65,8 @@ struct Holding {
     return was_sealed && digest.flow_count > 0 &&
            manifest->CountFlows(FlowState::kReleased) == digest.flow_count;
   }
+  // Removes `flow_ids` from `unreleased_missing_flows`, and returns those that it had.
+  std::vector<FlowId> ReleaseMissingFlows(std::span<const FlowId> flow_ids);
   [[nodiscard]] size_t CountListedFlows() const {
     return manifest->GetFlows().size() + (missing_flows ? missing_flows->size() : 0);
   }
@@ -92,7 +94,7 @@ struct Holding {
   // Listed, and not stored when the coflow ended. Absent if the manifest was sealed, or this host
   // lacked a part of the list.
   std::optional<std::vector<FlowId>> missing_flows;
-  // Those of `missing_flows` that no Release of this incarnation has named. Null before the first.
+  // Those of `missing_flows` that no Release has named. Null before the first.
   std::unique_ptr<absl::flat_hash_set<FlowId>> unreleased_missing_flows;
   uint64_t charged_bytes = 0;
   uint64_t charged_flow_count = 0;

@@ -169,6 +169,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   }
   holding->reported_state = state;
   inventory_.EnterState(*holding, state);
+  if (const auto entry = released_missing_flows_.extract(key))
+    holding->ReleaseMissingFlows(entry.mapped());
   // The age serves the retention, and the filters of `list` and `prune`.
   if (has_rebooted && (holding->expiry_timer.IsSet() || state == HoldingState::kRetained))
     inventory_.WriteFact(*holding);

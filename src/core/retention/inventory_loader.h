@@ -18,6 +18,10 @@ class InventoryLoader {
   void RestoreSpec(CoflowKey key, const CoflowSpec& spec);
   // `payload` is the bytes of `flows`, in order.
   void RestoreFlows(CoflowKey key, std::span<const FlowRecord> flows, const PayloadRef& payload);
+  void RestoreIntact(const CopyId& id) { suspect_flows_.erase(id); }
+  void RestoreReleases(CoflowKey key, const MissingFlowReleaseRecord& record) {
+    std::ranges::copy(record.flow_ids, std::back_inserter(released_missing_flows_[key]));
+  }
   void RestoreClock(const ClockRecord& record) {
     inventory_.retention_clock_.RestoreReading(record);
   }
@@ -42,6 +46,7 @@ class InventoryLoader {
 
   Inventory& inventory_;
   absl::btree_set<CopyId> suspect_flows_;
+  absl::flat_hash_map<CoflowKey, std::vector<FlowId>> released_missing_flows_;
   std::vector<CoflowKey> unsynced_keys_;
   std::optional<CoflowKey> cursor_ = 0;
   // Of the coflow at the cursor, while it takes several slices.

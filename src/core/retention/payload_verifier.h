@@ -2,6 +2,9 @@
 // block.
 #pragma once
 
+#include <cstddef>
+#include <cstring>
+
 #include "base/payload.h"
 #include "base/xxh3.h"
 
@@ -25,7 +28,23 @@ class PayloadVerifier {
   // Of the bytes before GetOffset.
   [[nodiscard]] uint64_t GetChecksum() const { return XXH3_64bits_digest(&hash_); }
 
+  // The version of the XXH3 library, and then the words of `hash_` that depend on the input.
+  [[nodiscard]] std::vector<uint64_t> ExportState() const {
+    std::vector<uint64_t> state(kStateWordCount + 1, XXH_versionNumber());
+    std::memcpy(&state[1], &hash_, kStateWordCount * sizeof(uint64_t));
+    return state;
+  }
+  // Has no effect unless `state` is from ExportState with the same version of the library.
+  void ImportState(std::span<const uint64_t> state) {
+    if (state.size() != kStateWordCount + 1 || state[0] != XXH_versionNumber()) return;
+    std::memcpy(&hash_, &state[1], kStateWordCount * sizeof(uint64_t));
+    offset_ = hash_.totalLen;
+  }
+
  private:
+  static constexpr size_t kStateWordCount = offsetof(XXH3_state_t, totalLen) / sizeof(uint64_t) + 1;
+  static_assert(offsetof(XXH3_state_t, extSecret) > offsetof(XXH3_state_t, totalLen));
+
   XXH3_state_t hash_{};
   uint64_t offset_ = 0;
 };

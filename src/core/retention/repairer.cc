@@ -236,6 +236,9 @@ void Repairer::HandleVerdict(CoflowKey key, FlowId flow_id, Integrity integrity)
     if (!is_intact) {
       search_.Invalidate();
       holding->storage.LogSuspect(flow->attempt);
+    } else if (holding->storage.GetVersion(flow_id) == 0) {
+      // A later version can be that of a failed repair in place, whose bytes are not synced.
+      holding->storage.LogIntact(flow->attempt);
     }
     if (is_intact && (!has_holder || holder_monitor_.IsSilent(flow->holder)))
       return AssignHolder(*holding, *flow, 0);

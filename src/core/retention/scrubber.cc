@@ -17,6 +17,8 @@ constexpr size_t kScrubBudget = 16 * kSliceSize;
 constexpr size_t kBlobCheckCost = kScrubBudget / 256;
 constexpr size_t kChecksumCost = kScrubBudget / 1024;
 constexpr uint64_t kScrubTickBytes = 8 << 20;
+constexpr int kTicksPerPositionRecord = 5;
+constexpr Group kScrubPositionGroup = MakeGroup(0, GroupKind::kScrubPosition);
 // Unreadable bytes count as damaged after this many checks. The delay doubles after each.
 constexpr int kDamageFailureCount = 3;
 constexpr Duration kMaxUnreadableDelay = 16s;
@@ -55,6 +57,11 @@ struct Scrubber::Range {
       if (const Result<> read = verifier->ReadBlock(*payload, end, buffer); !read)
         return classify(read);
     }
+    // The bytes can have been written again since an earlier incarnation hashed the prefix.
+    if (end == payload->GetSize() && verifier->GetChecksum() != id.checksum &&
+        std::exchange(is_restored, false)) {
+      return Verify(buffer, block_count);
+    }
     if (end == payload->GetSize())
       return verifier->GetChecksum() == id.checksum ? CheckResult::kIntact : CheckResult::kMismatch;
     prefix = std::move(verifier);
@@ -66,6 +73,7 @@ struct Scrubber::Range {
   PayloadRef payload;
   uint64_t end = 0;
   bool is_last_byte = false;
+  bool is_restored = false;  // An earlier incarnation began `prefix`, so its version is unknown.
   std::shared_ptr<PayloadVerifier> prefix;  // Between the parts of a flow that takes several ticks.
 };
 
@@ -93,9 +101,10 @@ class Scrubber::Check final : public Payload {
   uint64_t device = 0;
 };
 
-Scrubber::Scrubber(NodeServices& services, Inventory& inventory, CopyStore& copies,
+Scrubber::Scrubber(NodeServices& services, LogWriter& log, Inventory& inventory, CopyStore& copies,
                    std::function<void(const CopyId&)> on_damage, VerdictHandler on_verdict)
     : services_(services),
+      log_(log),
       inventory_(inventory),
       copies_(copies),
       on_damage_(std::move(on_damage)),
@@ -105,6 +114,42 @@ Scrubber::Scrubber(NodeServices& services, Inventory& inventory, CopyStore& copi
 
 Scrubber::~Scrubber() {
   for (const RunningCheck& running : checks_) running.read->on_completion = nullptr;
+}
+
+void Scrubber::RestorePosition(const ScrubPositionRecord& record) {
+  has_logged_position_ = true;
+  flow_cursor_.reset();
+  if (record.flow_index) flow_cursor_ = {record.key, *record.flow_index};
+  last_copy_ = record.last_copy;
+  unfinished_range_.reset();
+  if (record.verifier_state.empty()) return;
+  unfinished_range_ = std::make_shared<Range>(Range{.id = record.unfinished_id,
+                                                    .is_restored = true,
+                                                    .prefix = std::make_shared<PayloadVerifier>()});
+  unfinished_range_->prefix->ImportState(record.verifier_state);
+}
+
+void Scrubber::LogPosition() {
+  if (++unlogged_tick_count_ <= kTicksPerPositionRecord || log_.GetStore().GetFlowWriteError())
+    return;
+  DropPosition();
+  ScrubPositionRecord record{.last_copy = last_copy_};
+  if (flow_cursor_) {
+    record.key = flow_cursor_->key;
+    record.flow_index = flow_cursor_->index;
+  }
+  if (unfinished_range_) {
+    record.unfinished_id = unfinished_range_->id;
+    record.verifier_state = unfinished_range_->prefix->ExportState();
+  }
+  log_.AppendRecord(kScrubPositionGroup, record);
+  has_logged_position_ = true;
+  unlogged_tick_count_ = 1;
+}
+
+void Scrubber::DropPosition() {
+  unlogged_tick_count_ = 0;
+  if (std::exchange(has_logged_position_, false)) log_.GetStore().Drop(kScrubPositionGroup);
 }
 
 Scrubber::Suspect& Scrubber::GetSuspect(const CopyId& id, uint64_t version) {
@@ -377,12 +422,14 @@ std::optional<CopyId> Scrubber::TakeNextId(size_t& budget) {
   last_copy_ = id.value_or(CopyId());
   if (!id) {
     flow_cursor_ = FlowCursor();
+    DropPosition();
     pass_start_time_ = services_.now + kScrubPassInterval;
   }
   return id;
 }
 
 void Scrubber::AddNextChecksums(std::vector<Range>& ranges) {
+  LogPosition();
   uint64_t byte_budget = kScrubTickBytes;
   const auto add_range = [&](const CopyId& id, std::shared_ptr<PayloadVerifier> prefix) {
     const uint64_t begin = prefix ? prefix->GetOffset() : 0;
@@ -392,8 +439,11 @@ void Scrubber::AddNextChecksums(std::vector<Range>& ranges) {
     byte_budget -= range.end - begin;
   };
   if (const std::shared_ptr<Range> range = std::exchange(unfinished_range_, nullptr);
-      range && FindVersion(range->id) == range->version && !suspects_.contains(range->id)) {
+      range && FindVersion(range->id) &&
+      (range->is_restored || FindVersion(range->id) == range->version) &&
+      !suspects_.contains(range->id)) {
     add_range(range->id, range->prefix);
+    ranges.back().is_restored = range->is_restored;
   }
   for (size_t budget = kScrubBudget; byte_budget > 0 && SpendBudget(budget, kChecksumCost);) {
     const std::optional<CopyId> id = TakeNextId(budget);
@@ -404,7 +454,7 @@ void Scrubber::AddNextChecksums(std::vector<Range>& ranges) {
 
 void Scrubber::HandleTick() {
   if (inventory_.GetUnreleasedCount() + copies_.GetCoflowCount() == 0 && stalled_reads_.empty())
-    return;
+    return DropPosition();
   tick_timer_.Set(RoundUpToSecond(services_.now + kScrubTickInterval / 2));
   AbandonStalledChecks();
   if (!checks_.empty()) return;  // The disk is busy.

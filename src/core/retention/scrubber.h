@@ -20,12 +20,14 @@ class Scrubber {
 
   // `on_verdict` runs when a check changes what is known of the bytes. `on_damage` precedes it if
   // that check is the first to fail.
-  Scrubber(NodeServices& services, Inventory& inventory, CopyStore& copies,
+  Scrubber(NodeServices& services, LogWriter& log, Inventory& inventory, CopyStore& copies,
            std::function<void(const CopyId&)> on_damage, VerdictHandler on_verdict);
   Scrubber(const Scrubber&) = delete;
   Scrubber& operator=(const Scrubber&) = delete;
   ~Scrubber();
 
+  // For the replay of the log.
+  void RestorePosition(const ScrubPositionRecord& record);
   // A transfer of the flow or copy has failed. Verifies it within a second, and reports the
   // verdict.
   void AddSuspect(const CopyId& id);
@@ -98,9 +100,13 @@ class Scrubber {
   // of the `budget`.
   std::optional<CopyId> TakeNextId(size_t& budget);
   void AddNextChecksums(std::vector<Range>& ranges);
+  // Call before each tick of the checksum pass, so that a restart can continue a long one.
+  void LogPosition();
+  void DropPosition();
   void HandleTick();
 
   NodeServices& services_;
+  LogWriter& log_;
   Inventory& inventory_;
   CopyStore& copies_;
   std::function<void(const CopyId&)> on_damage_;
@@ -123,6 +129,8 @@ class Scrubber {
   std::optional<FlowCursor> flow_cursor_ = FlowCursor();
   CopyId last_copy_;
   std::shared_ptr<Range> unfinished_range_;  // Of a flow that takes several ticks.
+  int unlogged_tick_count_ = 0;
+  bool has_logged_position_ = false;
 };
 
 }  // namespace coflow

@@ -61,7 +61,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                           LoadHoldings();
                         }),
       loss_reporter_(services_, transmitter_, peers_),
-      scrubber_(services_, inventory_, copies_, std::bind_front(&StoredCoflows::HandleDamage, this),
+      scrubber_(services_, log_, inventory_, copies_,
+                std::bind_front(&StoredCoflows::HandleDamage, this),
                 std::bind_front(&StoredCoflows::HandleVerdict, this)),
       search_(services_, transmitter_, peers_, holder_monitor_, inventory_, scrubber_),
       outcome_search_(services_, transmitter_, facts_, follower_, inventory_),
@@ -129,6 +130,12 @@ void StoredCoflows::ReplayLog() {
               get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
             },
             [&](const ClockRecord& record) { loader_.RestoreClock(record); },
+            [&](const IntactRecord& record) {
+              group == MakeGroup(key, GroupKind::kCopy) ? copies_.RestoreIntact(record.id, group)
+                                                        : loader_.RestoreIntact(record.id);
+            },
+            [&](const ScrubPositionRecord& record) { scrubber_.RestorePosition(record); },
+            [&](const MissingFlowReleaseRecord& record) { loader_.RestoreReleases(key, record); },
             [&](const CopyTombstoneRecord& record) {
               copies_.GetTombstones().InsertTombstone(record, key);
             },
@@ -400,7 +407,9 @@ void StoredCoflows::HandleVerdict(const CopyId& id, Integrity integrity) {
   if (id.receiver == services_.options.host)
     return repairer_.HandleVerdict(id.key, id.flow_id, integrity);
   copies_.SetIntegrity(id, integrity);
-  if (integrity == Integrity::kIntact) returner_.RepeatSearch(id.receiver);
+  if (integrity != Integrity::kIntact) return;
+  copies_.LogIntact(id);
+  returner_.RepeatSearch(id.receiver);
 }
 
 bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
@@ -678,6 +687,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   if (facts_.GetWitnessGroup().GetWitnesses().empty())
     repairer_.CheckHolder(services_.options.host);
   mirror_.CheckPartner(peer);
+  if (!has_restarted) copies_.HandleFirstContact(peer);
   search_.HandleIncarnation(peer);
   sender_.HandleIncarnation(peer);
 }

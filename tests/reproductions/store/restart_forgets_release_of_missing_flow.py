@@ -9,7 +9,7 @@ import time
 from support import Cluster, Context, run_scenario, wait_until
 
 
-def check_release(context: Context) -> list[str]:
+def check_release(context: Context, replaces_disk: bool = False) -> list[str]:
     cluster = Cluster(context, 4)
     cluster.start_hosts()
     lead = cluster.connect_client(1)
@@ -21,11 +21,12 @@ def check_release(context: Context) -> list[str]:
     lead.cancel(spec)
     cluster.connect_client(0).release(spec, [1])
     if not context.arguments.control:
-        cluster.restart_host(0)
+        (cluster.replace_disk if replaces_disk else cluster.restart_host)(0)
     cluster.connect_client(0).release(spec, [0])
     if wait_until(lambda: cluster.get_metrics(0)["stored_bytes"] == 0, 15):
         return []
     return ["both flows are released, but stored_bytes is not 0"]
 
 
-run_scenario(check_release, __doc__)
+if __name__ == "__main__":
+    run_scenario(check_release, __doc__)
