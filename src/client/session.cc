@@ -104,9 +104,7 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   if (IsWatch(entry.request)) {
     entry.handler = ShareHandler(std::move(entry.handler));
     entry.watch = WatchState{};
-    if (auto* watch = std::get_if<WatchRequest>(&entry.request)) {
-      watch->start_time = now + node_clock_offset_;
-    }
+    if (auto* watch = std::get_if<WatchRequest>(&entry.request)) watch->start_time = now;
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
   if (const auto* read = std::get_if<ReadRequest>(&entry.request))

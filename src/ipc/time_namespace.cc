@@ -26,6 +26,8 @@ Result<Duration> ReadTimeNamespaceOffset() {
 
 void ShiftTimes(ClientRequest& request, Duration offset) {
   if (auto* gather = std::get_if<GatherRequest>(&request)) gather->deadline += offset;
+  if (auto* watch = std::get_if<WatchRequest>(&request); watch && watch->start_time)
+    *watch->start_time += offset;
   if (auto* answer = std::get_if<AnswerRequest>(&request)) {
     answer->start_time += offset;
     answer->end_time += offset;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/spec.h"
+#include "ipc/time_namespace.h"
 
 namespace coflow {
 namespace {
@@ -280,6 +281,15 @@ TEST_F(SessionTest, EstimatesTheDeadlineOfALateWatchFromAnEarlierOne) {
   Submit(WatchRequest{spec}, deadline - 20ms);
   session_.Poll(deadline - 10ms);
   EXPECT_THAT(TakeReplies(), ElementsAre("pending!"));
+}
+
+TEST_F(SessionTest, RepeatsAWatchWithItsStartTimeOnTheNewDaemonsClock) {
+  session_.SetNodeClockOffset(1h);
+  session_.HandleDisconnect(kStart);
+  const uint64_t id = Submit(WatchRequest{MakeSpec(kOtherHost)});
+  ClientRequest request = *session_.FindRequest(id);
+  ipc::ShiftTimes(request, 5h);  // As the connection does for each write.
+  EXPECT_EQ(std::get<WatchRequest>(request).start_time, kStart + 5h);
 }
 
 TEST_F(SessionTest, KeepsWatchingALateShuffle) {
