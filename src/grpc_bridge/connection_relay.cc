@@ -1,6 +1,8 @@
 #include "grpc_bridge/connection_relay.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -50,6 +52,15 @@ struct RelayStream {
   bool has_ended = false;
 };
 
+// A gRPC client whose write fails discards the responses that it has not read yet.
+void WaitForClientToRead(int socket) {
+  constexpr int kLingerTimeoutMs = 1000;
+  int unread_size = 0;
+  if (ioctl(socket, SIOCOUTQ, &unread_size) != 0 || unread_size == 0) return;
+  pollfd event{.fd = socket, .events = POLLRDHUP};
+  poll(&event, 1, kLingerTimeoutMs);
+}
+
 }  // namespace
 
 ConnectionRelay::ConnectionRelay(ipc::Descriptor client_socket, ipc::Descriptor server_socket)
@@ -77,6 +88,7 @@ void ConnectionRelay::RelayBytes() const {
       shutdown(streams[index].destination, SHUT_WR);
     }
   }
+  WaitForClientToRead(client_socket_.Get());
   ShutDownSockets();
 }
 
