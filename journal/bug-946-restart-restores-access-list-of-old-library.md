@@ -26,5 +26,5 @@ the registrations of such libraries, which was not tried.
 packaged unit (`ProtectProc=invisible`), or in another pid namespace, every process with that library has an unknown age.
 
 **Tests.** `AccessListRenewalTest.*RenewalWithoutATime*` fail without the fix, and `.FirstRegistrationsKeepTheirOrderJustAfterTheStart` guards the
-reverse. Scripts: `clients/upgrade_restores_old_access_list` and `clients/upgrade_restores_suspended_access_list`.
+reverse. Scripts: `clients/upgrade_restores_old_access_list`, `clients/upgrade_late_renewal_overrides_new_list` and `clients/upgrade_restores_suspended_access_list`.
 `clients/upgrade_ignores_suspended_access_list` shows what remains, and is expected to fail.
