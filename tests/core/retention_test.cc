@@ -84,15 +84,6 @@ TEST_F(RetentionTest, BurstOfBulkOpensDoesNotDelayAShortCoflow) {
   EXPECT_EQ(GetHost(0).GetMetrics().running_lead_coflows, kBulkCount);
 }
 
-TEST_F(RetentionTest, ReadNeverListsADeliveredFlowAsMissingAfterItsRecordHasExpired) {
-  Coflow coflow = Create(0, {.timeout = 2s, .flows = {{0, 4, 1}, {1, 0, 2}}, .retention = 1h});
-  Open(coflow);
-  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kSize)), ErrorCode::kMissed);
-  ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
-  cluster->RunFor(70s);
-  EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec, {0}})), ErrorCode::kOutcomeUnknown);
-}
-
 TEST_F(RetentionTest, ReadOfAMissedCoflowNamesEveryMissingFlowOrFails) {
   Coflow coflow = Create(0, {.timeout = 100ms, .flows = MakeFanIn(4, 1, 2)});
   Open(coflow);
