@@ -21,6 +21,18 @@ every converted one.
 So the release is still undone if the receiver is rolled back to a directory that stays shorter than the converted one, or if 0.4.0 or 0.5.0
 wrote the fact. Both need old disks on several hosts, which is beyond the fault model.
 
+**What failed.** Two wider rules quarantined each resumed coflow that the log lacks, and each bulk one after a conversion by 0.4.0 or 0.5.0. Both make the failing script
+hold, but also fail the `Read` after one restored backup, which S3 and O12 forbid:
+
+- Applied always, the rule fails the test below.
+- Applied only if two of the three witnesses have no watermark, it passes the tests. But on daemons it also quarantined both coflows when only the receiver
+  was restored, just after a run of 0.5.0. That release probably had not yet stored the watermarks (K66).
+
+**Why no rule is complete.** Once its tombstones have expired, no directory of 0.3.0 has a record of the second completion. If the witnesses missed the rollback, the receiver then has
+a log that lacks the coflow, and witnesses with its unreleased success. So has a receiver that alone was restored to a backup from before the `Open`, and that one must deliver the flows.
+Only the length of the converted log separates the two, and 0.4.0 and 0.5.0 did not record it. A rollback that includes the witnesses could perhaps be recognized by their
+lack of facts; that was not tried.
+
 **Tests.** `ConversionTest.ResumedCoflowThatALaterLogLacksMayHaveBeenReleased` fails without the fix. Script:
 `store/upgrade_redelivers_resumed_coflow`.
 `store/upgrade_redelivers_coflow_of_previous_release` is expected to fail.
