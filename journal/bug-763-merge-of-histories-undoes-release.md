@@ -1,7 +1,8 @@
 # K763: A disk from an earlier history undoes a release that the witnesses still record
 
-Status: fixed
+Status: partly fixed
 Severity: wrong answer
+Remaining: In seed 76301396 of the `many-disks` campaign, a released flow is still readable after such a merge, for an undiagnosed reason.
 
 **Found by** seed 75850054 of the simulator's `many-disks` campaign.
 

@@ -16,7 +16,8 @@ epochs. The current witnesses therefore adopted it, and discarded their replicas
 incarnation could have written that after a valid change.
 
 Without such an epoch, the returning hosts look like witnesses that were wrongly declared removed while the owner's disk was current, and there the
-owner's set must win.
+owner's set must win. Giving it up for any older set with a watermark was tried, and made a released flow readable again in
+`LostCommitTest.ReturningOnlyWitnessUndoesNoRelease`. A durable record of the owner's watermark at the change could tell the two apart, and was not built.
 
 **Cost.** The later watermark erases the facts that the host wrote with the old file.
 

@@ -40,10 +40,11 @@ An independent, model-run review of the tests found these.
 The independent, model-run tests left these, most of them from reading the code.
 
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart, although no checked `Read` failed.
-  In another run, a `Read` gave `outcome_unknown` just after a successful `Send`. Since the fix of K914, neither has recurred in six overlaps with 1,574 acknowledged flows.
+  In another run, a `Read` gave `outcome_unknown` just after a successful `Send`. Since the fix of K914, neither has recurred in six overlaps with 1,574 acknowledged flows,
+  whose `Read`s came 4 s later. In 400 simulated schedules of two daemons, all 761 complete coflows were readable.
 - `prune` once did not free the holding of a removed lead within 130 s. In 192 simulated combinations of coflows, restarts and old or lost disks, it always did
   once `removed_host_ids` listed the lead. If the file only omitted the lead, 90 holdings stayed, as [intended](bug-126-lost-lead-leaks-flows.md).
-- The rewrite of facts after an upgrade (K911) checks only the owner's free space, so it may fill a witness. Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
+- Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
 
 ## The independent check
 

@@ -270,5 +270,21 @@ TEST_F(LostCommitTest, DiskOfAnEarlierHistoryUndoesNoRelease) {
   }
 }
 
+// The declaration was wrong, and host 0 has kept its disk.
+TEST_F(LostCommitTest, ReturningOnlyWitnessUndoesNoRelease) {
+  StartCluster(2);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  GetHost(1).Kill();
+  cluster->SetMembers({1}, false);
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  cluster->RunFor(120s);
+  GetHost(0).Kill();
+  AddHosts({1});
+  StartHosts({0});
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -6,7 +6,6 @@ is paused too. The lead restarts, the first daemon resumes, and the coflow compl
 replacement then runs. With --control, the lead does not restart.
 """
 
-import contextlib
 import signal
 import time
 
@@ -36,7 +35,7 @@ def check_flow(cluster, options, sends_other_attempt: bool = False) -> str | Non
     spec = cluster.get_client(LEAD).create_spec(1, flows, timeout=300)
     cluster.get_client(LEAD).open(spec, flows)
     payload = make_payload(spec.id, 0, 50_000)
-    cluster.get_client(SENDER).send(spec, 0, payload, RECEIVER)
+    first_send = cluster.get_client(SENDER).send(spec, 0, payload, RECEIVER)
     time.sleep(2)
     daemons = [cluster.processes[RECEIVER], cluster.processes[SENDER]]
     try:
@@ -66,15 +65,16 @@ def check_flow(cluster, options, sends_other_attempt: bool = False) -> str | Non
     status = cluster.get_client(LEAD).get_status(spec).status.value
     require_condition(status == "complete", f"the coflow is {status}")
     attempts = {SENDER: payload, LEAD: payload[1:]} if sends_other_attempt else {SENDER: payload}
-    accepted_payloads = []
-    for host, attempt in attempts.items():
-        with contextlib.suppress(coflow.CoflowError):
-            cluster.get_client(host).send(spec, 0, attempt, RECEIVER).wait(30)
-            accepted_payloads.append(attempt)
-    if len(accepted_payloads) != 1:
-        return f"the repeated Sends of {len(accepted_payloads)} attempts succeed, instead of 1"
-    if error := cluster.check_flow(RECEIVER, spec, accepted_payloads[0]):
-        return f"the flow of a complete coflow is lost: {error}"
+    # The Reads come first, because a repeated Send supplies the bytes again.
+    errors = {host: cluster.check_flow(RECEIVER, spec, data) for host, data in attempts.items()}
+    if all(errors.values()):
+        return f"the flow of a complete coflow is lost: {errors[SENDER]}"
+    try:
+        first_send.wait(30)
+    except coflow.ConflictError:
+        return None if errors[SENDER] else "the Send of the delivered attempt has a conflict"
+    if errors[SENDER]:
+        return f"the acknowledged attempt is not delivered: {errors[SENDER]}"
     return None
 
 
