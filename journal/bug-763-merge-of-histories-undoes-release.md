@@ -17,3 +17,5 @@ in a history of 0.5.0, which records an expiry in the same way. A record that ha
 **Cost.** None.
 
 **Tests.** `LostCommitTest.DiskOfAnEarlierHistoryUndoesNoRelease`, which failed without the fix.
+
+`status/history_merge_undoes_release` is expected to fail.

@@ -1,7 +1,8 @@
 # K777: A host that has finished its drain confirms commits and copies alone
 
-Status: fixed
+Status: partly fixed
 Severity: lost data
+Remaining: It still does if every witness has drained, so its removal and one lost disk then lose the flow.
 
 **Found by** the independent, model-run test of clients' histories.
 
@@ -17,3 +18,4 @@ coordinator assumes that of every witness that it finds draining. Such a host ge
 
 **Tests.** `DrainedWitnessTest.DrainedHostAloneConfirmsNeitherACommitNorACopy` fails without the fix. `.UndrainRestoresTheQuorum` and
 `.HostThatCannotFinishItsDrainStillConfirmsCommits` guard the reverse. Script: `history/drained_host_confirms_new_coflow`.
+`history/second_drain_lets_drained_host_commit` is expected to fail.

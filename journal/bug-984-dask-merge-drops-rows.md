@@ -16,6 +16,6 @@ are numeric, and an index by the levels that pandas joins on.
 
 **Cost.** A side that really was partitioned by the key is shuffled again, as with `shuffle_method="p2p"`.
 
-**Tests.** `test_merge_has_the_rows_of_pandas`, seven of whose eight cases fail without the fix. Scripts:
+**Tests.** `test_merge_has_the_rows_of_pandas`, seven of whose eight cases fail without the fix. Scripts: `connectors/dask_merge_on_index_level_loses_rows`,
 `connectors/dask_merge_on_integer_category_loses_rows`, `connectors/dask_merge_after_broadcast_loses_rows` and
 `connectors/dask_join_of_two_key_aggregates_fails`.

@@ -45,6 +45,11 @@ The independent, model-run tests left these, most of them from reading the code.
 - `prune` once did not free the holding of a removed lead within 130 s. In 192 simulated combinations of coflows, restarts and old or lost disks, it always did
   once `removed_host_ids` listed the lead. If the file only omitted the lead, 90 holdings stayed, as [intended](bug-126-lost-lead-leaks-flows.md).
 - Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
+- These `many-disks` seeds are undiagnosed: 76107144, 76107174 and 76300753 at commit d9ff6ca9; 76147028, 76157004, 76237105 and 76367066 at e080d01d.
+- In one run each, a Dask merge on an object key that mixes datetimes and a string dropped rows, and one with a column `_partitions` raised `KeyError`. The fix of K984 may cause both.
+- A holder with tombstones (K927) once could not drain while their receiver was down.
+- `gather/lost_announcement_after_failover` saw two handler runs in its setup in 2 of 7 runs, against 0 of 6 at commit d9ff6ca9.
+- `tests/reproductions/history` counts a `Release` that failed with "nothing was released" as possibly effective, which could hide a loss.
 
 ## The independent check
 

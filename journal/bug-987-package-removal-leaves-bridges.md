@@ -1,0 +1,17 @@
+# K987: Removing the package `coflow-grpc` leaves its bridges running and enabled
+
+Status: open
+Severity: other
+
+**Found by** the independent, model-run test of the operator's tools, under systemd.
+
+**Symptom.** A bridge ran from a deleted binary, and the link of its unit dangled.
+
+**Cause.** `dh_installsystemd` skips template units.
+
+**Untested fix,** in `lab/experiments/metadata-serve-and-removal.patch`.
+The package's `prerm` stops and disables every instance.
+
+**Cost.** After a removal and a new installation, the instances have to be enabled again.
+
+**Tests.** `operations/package_removal_leaves_bridge_running` is expected to fail.
