@@ -1,6 +1,6 @@
 #include "sim/disk_loss_exemptions.h"
 
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 #include "store/disk_store.h"
 #include "wire/facts.h"
 #include "wire/key.h"

@@ -27,8 +27,8 @@ SENT_COFLOW = "core/retention/sent_coflow.cc"
 STORED_COFLOWS = "core/retention/stored_coflows.cc"
 LED_COFLOW = "core/status/led_coflow.cc"
 WATCHERS = "core/status/watchers.cc"
-WITNESS = "core/status/witness.cc"
-WITNESS_GROUP = "core/status/witness_group.cc"
+WITNESS = "core/replication/witness.cc"
+WITNESS_GROUP = "core/replication/witness_group.cc"
 TRANSFER = "core/transfer/outbound_transfer.cc"
 
 MUTANTS = [
@@ -81,7 +81,7 @@ MUTANTS = [
         "P1/lost-data",
         [
             insert_before(
-                "core/status/log_writer.cc",
+                "core/replication/log_writer.cc",
                 "bool has_run = false;",
                 "for (Waiter& waiter : waiters_) waiter.sequence = 0;",
             )

@@ -1,5 +1,5 @@
 // No local observation lowers a quorum, and no incomplete replica overrules a complete one.
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 #include "promises/quorum_fixture.h"
 #include "sim/campaign.h"
 

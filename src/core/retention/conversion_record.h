@@ -2,7 +2,7 @@
 // own facts are erased after a release, and an old disk or a holder must not bring them back.
 #pragma once
 
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 #include "wire/facts.h"
 
 namespace coflow {

@@ -6,8 +6,8 @@
 // it.
 #pragma once
 
+#include "core/replication/witness_group.h"
 #include "core/retention/copy_pass.h"
-#include "core/status/witness_group.h"
 
 namespace coflow {
 

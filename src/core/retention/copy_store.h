@@ -8,9 +8,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include "core/peer/transmitter.h"
+#include "core/replication/log_writer.h"
 #include "core/retention/copy_tombstones.h"
 #include "core/status/coflow_listing.h"
-#include "core/status/log_writer.h"
 #include "core/status/peer_monitor.h"
 #include "core/user_counts.h"
 

@@ -7,7 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include "core/peer/transmitter.h"
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 
 namespace coflow {
 

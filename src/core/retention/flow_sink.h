@@ -6,7 +6,7 @@
 
 #include <list>
 
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 #include "core/transfer/inbound_transfer.h"
 
 namespace coflow {

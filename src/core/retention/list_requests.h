@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 
 namespace coflow {
 

@@ -5,7 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 #include "core/status/peer_monitor.h"
 
 namespace coflow {

@@ -2,7 +2,7 @@
 // how much of each retention had passed.
 #pragma once
 
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 #include "wire/witness_frames.h"
 
 namespace coflow {

@@ -3,6 +3,7 @@
 // docs/state-machines.md explains how they work together.
 #pragma once
 
+#include "core/replication/witness.h"
 #include "core/retention/copy_handover.h"
 #include "core/retention/copy_loss_reporter.h"
 #include "core/retention/copy_mirror.h"
@@ -19,7 +20,6 @@
 #include "core/retention/sender.h"
 #include "core/status/stored_shedding.h"
 #include "core/status/watchers.h"
-#include "core/status/witness.h"
 
 namespace coflow {
 

@@ -3,7 +3,7 @@
 // witnesses can return to that manifest.
 #pragma once
 
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 #include "wire/facts.h"
 
 namespace coflow {

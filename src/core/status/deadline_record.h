@@ -3,7 +3,7 @@
 // much as their rates have been measured to differ.
 #pragma once
 
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 
 namespace coflow {
 

@@ -1,6 +1,6 @@
 #include "core/status/demotion_relay.h"
 
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 
 namespace coflow {
 

@@ -1,7 +1,7 @@
 #include "core/status/flow_list.h"
 
 #include "base/error.h"
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 
 namespace coflow {
 

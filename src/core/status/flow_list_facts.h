@@ -2,7 +2,7 @@
 // They have a key of their own, so that one change erases them and keeps the coflow's status.
 #pragma once
 
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 
 namespace coflow {
 

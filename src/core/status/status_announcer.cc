@@ -1,8 +1,8 @@
 #include "core/status/status_announcer.h"
 
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
+#include "core/replication/witness_search.h"
 #include "core/status/timing.h"
-#include "core/status/witness_search.h"
 
 namespace coflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 #include "core/status/timing.h"
 
 namespace coflow {

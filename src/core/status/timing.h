@@ -2,7 +2,7 @@
 // so that one waits for as long as the other may hold its response.
 #pragma once
 
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 
 namespace coflow {
 

@@ -6,7 +6,7 @@
 #include <absl/container/btree_set.h>
 
 #include "core/peer/transmitter.h"
-#include "core/status/fact_table.h"
+#include "core/replication/fact_table.h"
 
 namespace coflow {
 

@@ -2,8 +2,8 @@
 // keeps a session in which it compares and updates the host's replica.
 #pragma once
 
-#include "core/status/change_stream.h"
-#include "core/status/witness_set.h"
+#include "core/replication/change_stream.h"
+#include "core/replication/witness_set.h"
 
 namespace coflow {
 

@@ -5,7 +5,7 @@
 #include "core/peer/peers.h"
 #include "core/peer/retry.h"
 #include "core/peer/transmitter.h"
-#include "core/status/fact_table.h"
+#include "core/replication/fact_table.h"
 
 namespace coflow {
 

@@ -1,4 +1,4 @@
-#include "core/status/ballot_check.h"
+#include "core/replication/ballot_check.h"
 
 namespace coflow {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/status/fact_table.h"
+#include "core/replication/fact_table.h"
 
 namespace coflow {
 namespace {

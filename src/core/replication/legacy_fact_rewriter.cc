@@ -1,4 +1,4 @@
-#include "core/status/legacy_fact_rewriter.h"
+#include "core/replication/legacy_fact_rewriter.h"
 
 namespace coflow {
 namespace {

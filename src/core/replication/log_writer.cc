@@ -1,4 +1,4 @@
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 
 namespace coflow {
 

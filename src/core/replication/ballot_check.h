@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "core/status/witness_group.h"
+#include "core/replication/witness_group.h"
 
 namespace coflow {
 

@@ -1,4 +1,4 @@
-#include "core/status/witness.h"
+#include "core/replication/witness.h"
 
 #include "core/status/accepted_manifests.h"
 #include "wire/facts.h"

@@ -1,4 +1,4 @@
-#include "core/status/fact_log.h"
+#include "core/replication/fact_log.h"
 
 #include "base/error.h"
 

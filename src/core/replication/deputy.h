@@ -5,7 +5,7 @@
 // It erases the facts of a removed owner once every voter agrees.
 #pragma once
 
-#include "core/status/witness_group.h"
+#include "core/replication/witness_group.h"
 
 namespace coflow {
 

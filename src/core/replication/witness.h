@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "core/status/deputy.h"
+#include "core/replication/deputy.h"
 #include "core/status/unrecorded_successes.h"
 
 namespace coflow {

@@ -1,6 +1,6 @@
-#include "core/status/change_stream.h"
+#include "core/replication/change_stream.h"
 
-#include "core/status/witness.h"
+#include "core/replication/witness.h"
 
 namespace coflow {
 namespace {

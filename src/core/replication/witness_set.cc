@@ -1,4 +1,4 @@
-#include "core/status/witness_set.h"
+#include "core/replication/witness_set.h"
 
 #include <algorithm>
 

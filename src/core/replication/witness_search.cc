@@ -1,4 +1,4 @@
-#include "core/status/witness_search.h"
+#include "core/replication/witness_search.h"
 
 namespace coflow {
 namespace {

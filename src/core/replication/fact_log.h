@@ -10,8 +10,8 @@
 // A node that finds another history of its facts catches up with that too, and its own facts win.
 #pragma once
 
-#include "core/status/ballot_check.h"
-#include "core/status/legacy_fact_rewriter.h"
+#include "core/replication/ballot_check.h"
+#include "core/replication/legacy_fact_rewriter.h"
 
 namespace coflow {
 

@@ -1,6 +1,6 @@
 // How a WitnessGroup starts a history, finds another one of its owner, and moves to that. An owner
 // with an empty disk cannot always tell that it has run before, so that mistake must cost nothing.
-#include "core/status/witness_group.h"
+#include "core/replication/witness_group.h"
 
 namespace coflow {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/status/deputy.h"
+#include "core/replication/deputy.h"
 
 #include "wire/facts.h"
 

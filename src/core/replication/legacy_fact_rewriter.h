@@ -3,7 +3,7 @@
 // them. What the catch-up cannot rewrite at once follows in slices, while the disks have room.
 #pragma once
 
-#include "core/status/witness_group.h"
+#include "core/replication/witness_group.h"
 
 namespace coflow {
 

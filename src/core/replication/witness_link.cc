@@ -1,4 +1,4 @@
-#include "core/status/witness_link.h"
+#include "core/replication/witness_link.h"
 
 namespace coflow {
 namespace {

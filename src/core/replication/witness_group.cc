@@ -1,4 +1,4 @@
-#include "core/status/witness_group.h"
+#include "core/replication/witness_group.h"
 
 #include <fmt/format.h>
 

@@ -5,7 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "core/status/log_writer.h"
+#include "core/replication/log_writer.h"
 
 namespace coflow {
 

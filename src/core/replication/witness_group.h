@@ -9,8 +9,8 @@
 #include <list>
 #include <map>
 
-#include "core/status/witness_link.h"
-#include "core/status/witness_search.h"
+#include "core/replication/witness_link.h"
+#include "core/replication/witness_search.h"
 
 namespace coflow {
 
