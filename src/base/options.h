@@ -10,6 +10,10 @@
 
 namespace coflow {
 
+// Names one life of a data directory: a copied, restored or emptied directory gets a new one.
+// Random, and 0 for none.
+using DirectoryId = uint64_t;
+
 // The hosts and users of a cluster; shared between nodes in the simulator.
 struct Membership {
   // Indexed by HostId; 0 for an id that is not in the cluster.
@@ -87,6 +91,7 @@ struct GatherParameters {
 struct NodeOptions {
   HostId host = 0;
   BootId boot_id = 1;
+  DirectoryId directory_id = 0;  // Of the store; nonzero if the node has one.
   // Equal between incarnations exactly if the monotonic clock is: a hash of the kernel's boot id.
   uint64_t clock_id = 1;
   // The wall clock at the start. Only a lower bound for epochs, so any value is safe.
@@ -127,6 +132,10 @@ struct NodeOptions {
   Duration copy_retention = std::chrono::hours(1);
   // A host that is silent for this long is replaced as a witness and as a holder of copies.
   Duration host_loss_timeout = std::chrono::seconds(30);
+  // How long bytes are kept for which there is neither a manifest nor evidence of a release.
+  Duration orphan_retention = std::chrono::hours(7 * 24);
+  // Whether stored coflows may complete although no other host can keep a second copy.
+  bool allow_single_copy = false;
   // The bounded wait for evidence before kOutcomeUnknown.
   Duration outcome_timeout = std::chrono::seconds(2);
 

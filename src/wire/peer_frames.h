@@ -7,6 +7,22 @@
 
 namespace coflow {
 
+// What a release after 0.6.0 understands. A node uses each only with peers whose Pong has its bit.
+// The values are the wire format: append only.
+enum class Capability : uint8_t {
+  kDirectoryIds,  // Witness sets name directories.
+  kHostHealth,    // Acknowledged and declined calls, and shared outliers.
+  kSourcePorts,   // A datagram's source port need not be the port on which its host receives.
+};
+
+constexpr uint64_t GetCapabilityBit(Capability capability) {
+  return uint64_t{1} << static_cast<int>(capability);
+}
+
+inline constexpr uint64_t kOwnCapabilities = GetCapabilityBit(Capability::kDirectoryIds) |
+                                             GetCapabilityBit(Capability::kHostHealth) |
+                                             GetCapabilityBit(Capability::kSourcePorts);
+
 // Asks for a Pong: to verify an incarnation, or to measure the path.
 struct PingFrame {
   uint64_t nonce = 0;
@@ -37,6 +53,7 @@ struct PongFrame {
   std::optional<PingFrame> ping;  // Continues the handshake in the other direction.
   Time sent_time;                 // On the responder's clock.
   Duration hold_time{};           // For how long the Ping waited in the responder's socket.
+  uint64_t capabilities = 0;      // The responder's; see Capability.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -45,6 +62,7 @@ struct PongFrame {
                    has_failed_disk, has_other_address);
     codec(ping, sent_time, hold_time);
     codec.Require(hold_time >= Duration::zero());
+    if (Codec::kIsDecoder || capabilities != 0) SerializeTrailingFields(codec, capabilities);
   }
 };
 

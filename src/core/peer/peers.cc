@@ -34,6 +34,7 @@ Peers::Peer& Peers::GetPeer(HostId peer) {
   if (is_new && services_.options.get_verified_boot_id) {
     entry.boot_id = entry.first_answered_boot_id = services_.options.get_verified_boot_id(peer);
     entry.state = HandshakeState::kEstablished;
+    entry.capabilities = kOwnCapabilities;
     const auto& get_time = services_.options.get_handshake_time;
     const Time local_time = get_time(services_.options.host);
     entry.clock.AddRoundTrip(local_time, local_time, get_time(peer));
@@ -45,6 +46,13 @@ BootId Peers::GetBootId(HostId peer) const {
   if (const auto found = peers_.find(peer); found != peers_.end()) return found->second.boot_id;
   const auto& get_verified_boot_id = services_.options.get_verified_boot_id;
   return get_verified_boot_id ? get_verified_boot_id(peer) : 0;
+}
+
+bool Peers::HasCapability(HostId peer, Capability capability) const {
+  if (peer == services_.options.host) return true;
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return GetBootId(peer) != 0;
+  return (found->second.capabilities & GetCapabilityBit(capability)) != 0;
 }
 
 bool Peers::IsEstablished(HostId peer) const {
@@ -251,7 +259,8 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
                  .has_failed_disk = has_failed_disk_,
                  .has_other_address = !services_.environment.IsFromConfiguredAddress(origin.peer),
                  .sent_time = services_.now,
-                 .hold_time = services_.socket_delay};
+                 .hold_time = services_.socket_delay,
+                 .capabilities = kOwnCapabilities};
   if (!is_verified || entry.state != HandshakeState::kEstablished) {
     entry.last_probe_time = services_.now;
     pong.ping = MakePing(origin.peer);
@@ -305,6 +314,7 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   entry.previous_boot_id = std::exchange(entry.boot_id, origin.boot_id);
   entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
   entry.last_datagram_time = services_.now;
+  entry.capabilities = frame.capabilities;
   entry.has_returned = has_returned;
   entry.has_shut_down = false;
   if (entry.previous_boot_id != 0) {

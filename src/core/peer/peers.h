@@ -65,6 +65,8 @@ class Peers final : private HandshakePacer::Delegate {
 
   // The verified incarnation of `peer`, or 0.
   [[nodiscard]] BootId GetBootId(HostId peer) const;
+  // Whether that incarnation has announced `capability`. False until it is verified.
+  [[nodiscard]] bool HasCapability(HostId peer, Capability capability) const;
   // True if a later incarnation of `peer` has replaced `boot_id`. Only the last one is remembered.
   [[nodiscard]] bool IsReplaced(HostId peer, BootId boot_id) const {
     const auto found = peers_.find(peer);
@@ -131,6 +133,7 @@ class Peers final : private HandshakePacer::Delegate {
     bool has_failed_disk = false;
     bool has_shut_down = false;
     PeerClock clock;
+    uint64_t capabilities = 0;
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;
