@@ -28,6 +28,19 @@ void RemoveGatherProposals(SimulatedDatagram& datagram) {
   datagram.size = static_cast<uint32_t>(plaintext.size());
 }
 
+constexpr const char* kDirectoryIdFile = "directory_id";
+
+// Returns the stored id, or stores and returns `new_id`. A full or failed disk stores nothing.
+DirectoryId LoadDirectoryId(FileSystem& file_system, DirectoryId new_id) {
+  const Result<FileRef> file = file_system.Open(kDirectoryIdFile, OpenMode::kCreate);
+  if (!file) return new_id;
+  DirectoryId stored_id = 0;
+  if ((*file)->Read(0, std::as_writable_bytes(std::span(&stored_id, 1)))) return stored_id;
+  const Bytes bytes = std::as_bytes(std::span(&new_id, 1));
+  std::ignore = (*file)->Write(0, {&bytes, 1}) && (*file)->Sync() && file_system.SyncDirectory();
+  return new_id;
+}
+
 // A clock's skew, as a share of the maximum, and its first reading.
 std::pair<double, Time> DrawClock(uint64_t clock_id) {
   Sampler sampler(clock_id);
@@ -208,7 +221,9 @@ Result<> SimulatedHost::Start() {
     };
     node_options.boot_id = node_options.get_verified_boot_id(id_);
   }
+  const DirectoryId new_directory_id = HashValues(node_options.boot_id, id_) | 1;
   if (store_kind_ == StoreKind::kTiming) {
+    node_options.directory_id = new_directory_id;
     store_ = std::make_unique<TimingStore>(disk_);
   } else if (store_kind_ == StoreKind::kDisk) {
     StoreOptions store_options = options_.store;
@@ -219,7 +234,9 @@ Result<> SimulatedHost::Start() {
       return tl::unexpected(store.error());
     }
     store_ = std::move(*store);
+    node_options.directory_id = LoadDirectoryId(*file_system_, new_directory_id);
   }
+  directory_id_ = node_options.directory_id;
   boot_id_ = node_options.boot_id;
   node_ = std::make_unique<Node>(std::move(node_options), static_cast<Environment&>(*this),
                                  store_.get(), *policy_, GetLocalTime());
@@ -227,6 +244,12 @@ Result<> SimulatedHost::Start() {
   ConnectClient();
   Wake();
   return {};
+}
+
+void SimulatedHost::RestoreDisk(const MemoryFileSystem::Snapshot& snapshot, RestoreKind kind) {
+  file_system_->Restore(snapshot);
+  if (kind == RestoreKind::kUndeclaredBlocks) return;
+  if (!file_system_->Remove(kDirectoryIdFile) || !file_system_->SyncDirectory()) std::abort();
 }
 
 void SimulatedHost::SetMembership(std::shared_ptr<const Membership> membership) {
@@ -240,6 +263,7 @@ void SimulatedHost::SwapMachine() {
   if (!other_machine_) other_machine_ = std::make_unique<Machine>();
   StopClient();
   std::swap(boot_id_, other_machine_->boot_id);
+  std::swap(directory_id_, other_machine_->directory_id);
   std::swap(next_sequences_, other_machine_->next_sequences);
   std::swap(file_system_, other_machine_->file_system);
   std::swap(store_, other_machine_->store);

@@ -26,6 +26,13 @@ struct ReplyLog {
   }
 };
 
+// How a snapshot returns to a host's disk.
+enum class RestoreKind : uint8_t {
+  kFiles,             // As with `cp -a` or `tar`. The directory gets a new id.
+  kDeclaredBlocks,    // A disk image, after which the operator deletes `directory_id`.
+  kUndeclaredBlocks,  // A disk image alone. The directory keeps the id that it had then.
+};
+
 class SimulatedHost final : private Environment, private SessionTransport, private FabricEndpoint {
  public:
   SimulatedHost(HostId id, const SimulatedClusterOptions& options, EventQueue& queue,
@@ -86,6 +93,10 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void SetUnreleasedConfirmed(bool is_confirmed) { is_unreleased_confirmed_ = is_confirmed; }
   // Restore and Wipe require a stopped daemon.
   MemoryFileSystem& GetFileSystem() { return *file_system_; }
+  // Requires a stopped daemon.
+  void RestoreDisk(const MemoryFileSystem::Snapshot& snapshot, RestoreKind kind);
+  // As of the last Start; 0 without a store.
+  [[nodiscard]] DirectoryId GetDirectoryId() const { return directory_id_; }
   // Null unless the daemon runs with StoreKind::kDisk.
   [[nodiscard]] const DiskStore* GetDiskStore() const;
   DiskModel& GetDisk() { return disk_; }
@@ -153,6 +164,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   bool is_powered_off_ = true;
   bool has_new_replies_ = false;
   BootId boot_id_ = 0;
+  DirectoryId directory_id_ = 0;
   absl::flat_hash_map<HostId, uint32_t> next_sequences_;  // By destination, as in the envelope.
   Time next_poll_time_;
   Time cpu_free_time_;  // When the work that the daemon has started is done.
@@ -171,6 +183,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   std::unique_ptr<Node> node_;
   struct Machine {
     BootId boot_id = 1;
+    DirectoryId directory_id = 0;
     absl::flat_hash_map<HostId, uint32_t> next_sequences;
     std::shared_ptr<MemoryFileSystem> file_system = std::make_shared<MemoryFileSystem>();
     std::unique_ptr<Store> store;

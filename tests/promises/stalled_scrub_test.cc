@@ -58,6 +58,7 @@ class StalledScrubTest : public RebuildFixture, protected Environment {
     NodeOptions options = cluster->GetOptions().node;
     options.host = 0;
     options.boot_id = 1;
+    options.directory_id = GetHost(0).GetDirectoryId();
     node = std::make_unique<Node>(options, static_cast<Environment&>(*this), store.get(), *policy,
                                   GetHost(0).GetLocalTime());
   }
