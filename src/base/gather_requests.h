@@ -45,8 +45,8 @@ struct GatherRequest {
   Duration callback_delay{};
 };
 
-// The access list of a service's newest registration. The node sends it to the older ones whose
-// request id has a time, whenever it changes.
+// The access list of a service's newest registration. The node sends it to the older ones whenever
+// it changes.
 struct AccessList {
   [[nodiscard]] bool Allows(uint32_t uid) const {
     return allow_all_users || std::ranges::binary_search(allowed_uids, uid);
@@ -57,7 +57,6 @@ struct AccessList {
   std::vector<uint32_t> allowed_uids;  // Sorted.
   bool allow_all_users = false;
   // Set while the node awaits the renewal of that registration, which counts as ended afterwards.
-  // It is also set if `registration_time` is only the arrival time of a possible renewal.
   std::optional<Time> expiry;
 };
 
@@ -75,11 +74,9 @@ struct ServeRequest {
   ServeOptions options;
   // In a renewal, the last AccessList of the previous connection, if it is of a newer registration.
   std::optional<AccessList> newer_access_list;
-  // Not encoded. The node's driver sets it unless the process started after this incarnation.
-  bool may_be_renewal = false;
 };
 
-// The request id of a ServeRequest can hold the time of the first registration, on the node's
+// The request id of a ServeRequest holds the time of the first registration, on the node's
 // clock. A renewal has the same id, so the order of registrations survives a restart of the node.
 inline constexpr uint64_t kServeTimeFlag = uint64_t{1} << 61;
 
@@ -87,10 +84,10 @@ inline uint64_t MakeServeRequestId(Time time) {
   return kServeTimeFlag | (static_cast<uint64_t>(time.time_since_epoch().count()) % kServeTimeFlag);
 }
 
-// Time::max() if `request_id` holds no time.
+inline bool HasServeTime(uint64_t request_id) { return (request_id & kServeTimeFlag) != 0; }
+
 inline Time GetServeTime(uint64_t request_id) {
-  return (request_id & kServeTimeFlag) != 0 ? Time(Duration(request_id % kServeTimeFlag))
-                                            : Time::max();
+  return Time(Duration(request_id % kServeTimeFlag));
 }
 
 // Answers a ServiceCall, which frees its worker. The client answers every call exactly once, even a

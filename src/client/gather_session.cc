@@ -59,7 +59,7 @@ void GatherSession::HandleConnect(BootId daemon_boot_id) {
   // A gather may need a service of this client.
   for (auto& [request_id, service] : services_) {
     SetTimer(request_id, service.timeout, kNever);
-    // Each incarnation gets it once, because a daemon of 0.5.0 closes the connection for it.
+    // The same incarnation knows whether the newer registration has ended since.
     if (!has_restarted) service.newer_access_list.reset();
     std::get<ServeRequest>(service.request).newer_access_list = service.newer_access_list;
     if (!service.is_retired) transport_.SendRequest(request_id, service.request);

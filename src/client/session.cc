@@ -69,7 +69,9 @@ ClientSession::ClientSession(SessionOptions options, SessionTransport& transport
     : options_(options), transport_(transport) {}
 
 uint64_t ClientSession::Submit(Time now, ClientRequest request, ReplyHandler handler) {
-  const uint64_t request_id = next_request_id_++;
+  const bool is_serve = std::holds_alternative<ServeRequest>(request);
+  if (is_serve) last_serve_id_ = std::max(last_serve_id_ + 1, MakeServeRequestId(now));
+  const uint64_t request_id = is_serve ? last_serve_id_ : next_request_id_++;
   Submit(now, request_id, std::move(request), std::move(handler));
   return request_id;
 }

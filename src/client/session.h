@@ -44,7 +44,7 @@ class ClientSession {
   // Starts disconnected. `transport` must outlive the session.
   ClientSession(SessionOptions options, SessionTransport& transport);
 
-  // Keeps `request` until its last reply, and returns its id. Ids start at 1 and increase. An
+  // Keeps `request` until its last reply, and returns its id. Ids never repeat. An
   // AnswerRequest or a DeferRequest has no reply and needs no handler.
   uint64_t Submit(Time now, ClientRequest request, ReplyHandler handler);
   // The same for a driver that chooses all ids itself. They must be nonzero and unique, except that
@@ -138,6 +138,7 @@ class ClientSession {
   Duration node_clock_offset_{};
   BootId daemon_boot_id_ = 0;
   uint64_t next_request_id_ = 1;
+  uint64_t last_serve_id_ = 0;
   TimerLateness timer_lateness_;
   LeadClocks lead_clocks_;
   RequestMap requests_;

@@ -89,7 +89,7 @@ void SerializeBody(Codec& codec, ServeRequest& request) {
   ServeOptions& options = request.options;
   codec(request.service, options.allowed_uids, options.allow_all_users, options.thread_count,
         options.concurrency);
-  // It has no flag, so a request without it is that of 0.5.0.
+  // A trailing field, which has no flag.
   if constexpr (Codec::kIsDecoder) {
     if (codec.GetRemainingSize() > 0) request.newer_access_list.emplace();
   }

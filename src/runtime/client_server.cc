@@ -36,9 +36,7 @@ ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<L
       listener_(std::move(listener)),
       epoll_descriptor_(epoll_descriptor),
       handler_(handler),
-      accept_resume_time_(listener_ ? Time() : kNever) {
-  if (listener_) earlier_processes_.emplace();
-}
+      accept_resume_time_(listener_ ? Time() : kNever) {}
 
 void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind,
                                Time slice_end) {
@@ -200,10 +198,6 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   return StartRequest(connection, handle.request_id, kind).map([&](bool is_accepted) {
     if (!is_accepted) return;
     if (!request) return SendReply(handle, std::move(request.error()));
-    if (auto* serve = std::get_if<ServeRequest>(&*request)) {
-      serve->may_be_renewal =
-          earlier_processes_ && earlier_processes_->MayContainPeer(connection.socket->Get());
-    }
     // The Sends of a query are paced instead of its Open, which renews the AdmissionLimits.
     const auto* open = std::get_if<OpenRequest>(&*request);
     const bool is_query_open = open != nullptr && !IsBulk(open->spec);

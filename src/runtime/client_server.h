@@ -10,7 +10,6 @@
 #include "runtime/client_output.h"
 #include "runtime/credentials.h"
 #include "runtime/listener.h"
-#include "runtime/process_snapshot.h"
 #include "runtime/read_pacer.h"
 #include "store/executor.h"
 
@@ -158,8 +157,7 @@ class ClientServer {
   // Bounds what one client adds to an iteration.
   MemoryPayload scratch_{64 << 10};
   LoadMeter read_load_{Duration::zero()};
-  Time accept_resume_time_;                           // kNever while the listener is watched.
-  std::optional<ProcessSnapshot> earlier_processes_;  // With a listener; see ServeRequest.
+  Time accept_resume_time_;  // kNever while the listener is watched.
   ClientAuthenticator authenticator_;
   Result<Duration> clock_offset_ = ipc::ReadTimeNamespaceOffset();  // Read again after a failure.
 };

@@ -11,13 +11,6 @@ class AccessListRenewalTest : public testing::Test {
     host_.GetNode().HandleRequest(host_.GetLocalTime(), {client, MakeServeRequestId(time)},
                                   kSimulatedUid, request);
   }
-  // As a library of 0.5.0 does.
-  void RegisterWithoutTime(ClientId client, bool allow_all_users, bool may_be_renewal = true) {
-    host_.GetNode().HandleRequest(
-        host_.GetLocalTime(), {client, 1}, kSimulatedUid,
-        ServeRequest{
-            kTestService, {.allow_all_users = allow_all_users}, std::nullopt, may_be_renewal});
-  }
   // The error for another user, or nothing if the call starts.
   std::optional<ErrorCode> CallService() {
     SimulatedHost& lead = transcript_.GetPeer(1);
@@ -35,7 +28,6 @@ class AccessListRenewalTest : public testing::Test {
 
   Transcript transcript_{{.host_count = 2, .store_kind = StoreKind::kNone}};
   SimulatedHost& host_ = transcript_.GetHost();
-  const Time start_time_ = host_.ConvertToLocalTime(Time());
   const Time newer_time_ = host_.GetLocalTime() - 1ms;
   const ServeRequest older_renewal_{
       kTestService, {.allow_all_users = true}, AccessList{newer_time_}};
@@ -68,57 +60,15 @@ TEST_F(AccessListRenewalTest, FurtherRestartsKeepTheExpiryOfTheNewerList) {
   EXPECT_EQ(CallService(), std::nullopt);
 }
 
-TEST_F(AccessListRenewalTest, RenewalWithoutATimeDoesNotOverrideAnotherList) {
-  RegisterWithoutTime(1000, /*allow_all_users=*/true);
-  Register(1001, start_time_ - 1ms, {kTestService});
-  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
-  RegisterWithoutTime(1002, /*allow_all_users=*/true);
-  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
-  RegisterWithoutTime(1003, /*allow_all_users=*/true, /*may_be_renewal=*/false);
-  EXPECT_EQ(CallService(), std::nullopt);
-}
-
-TEST_F(AccessListRenewalTest, RenewalWithoutATimeStaysTheNewestInEitherOrder) {
-  for (const bool is_first : {false, true}) {
-    if (is_first) RegisterWithoutTime(1001, /*allow_all_users=*/false);
-    Register(1000, start_time_ - 2ms,
-             {kTestService, {.allow_all_users = true}, AccessList{start_time_ - 1ms}});
-    if (!is_first) RegisterWithoutTime(1001, /*allow_all_users=*/false);
-    EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
-    RegisterWithoutTime(1002, /*allow_all_users=*/true);
-    EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
-    for (const ClientId client : {1000, 1001, 1002}) host_.GetNode().HandleDisconnect(client);
-  }
-}
-
-TEST_F(AccessListRenewalTest, RenewalDoesNotOverrideAListOfUnknownAge) {
-  Register(1000, start_time_ - 1ms, {kTestService, {.allow_all_users = true}});
-  RegisterWithoutTime(1001, /*allow_all_users=*/false);
-  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
-  Register(1002, host_.GetLocalTime(), {kTestService, {.allow_all_users = true}});
-  EXPECT_EQ(CallService(), std::nullopt);
-}
-
-TEST_F(AccessListRenewalTest, LastRenewalWithoutATimeDoesNotOverrideAnEarlierOne) {
-  RegisterWithoutTime(1000, /*allow_all_users=*/false);
-  RegisterWithoutTime(1001, /*allow_all_users=*/true);
-  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
-  host_.GetNode().HandleDisconnect(1000);
-  EXPECT_EQ(CallService(), std::nullopt);
-}
-
-TEST_F(AccessListRenewalTest, FirstRegistrationsKeepTheirOrderJustAfterTheStart) {
-  Register(1000, host_.GetLocalTime(), {kTestService, {.allow_all_users = true}});
-  RegisterWithoutTime(1001, /*allow_all_users=*/false, /*may_be_renewal=*/false);
-  EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
-}
-
-TEST_F(AccessListRenewalTest, LateRenewalWithoutATimeDoesNotOverrideAFirstRegistration) {
-  Register(1000, host_.GetLocalTime(), {kTestService});
-  transcript_.RunFor(2s);
-  RegisterWithoutTime(1001, /*allow_all_users=*/true);
-  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
-  host_.GetNode().HandleDisconnect(1001);
+TEST_F(AccessListRenewalTest, RegistrationWithoutATimeIsRefused) {
+  const auto register_without_time = [&] {
+    host_.GetNode().HandleRequest(host_.GetLocalTime(), {1000, 1}, kSimulatedUid,
+                                  ServeRequest{kTestService, {.allow_all_users = true}});
+  };
+  register_without_time();
+  EXPECT_EQ(CallService(), ErrorCode::kNotFound);
+  Register(1001, newer_time_, {kTestService});
+  register_without_time();
   EXPECT_EQ(CallService(), ErrorCode::kPermissionDenied);
 }
 

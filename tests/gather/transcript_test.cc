@@ -101,7 +101,7 @@ TEST_F(SenderTranscriptTest, CancelledRunCannotAnswerTheRequeuedCall) {
   transcript.Feed(kLead, MakeRequest());
   ASSERT_EQ(calls.size(), 1);
   // The second registration gets the second call, and stops without an answer.
-  const RequestHandle handle{1000, 1};
+  const RequestHandle handle{1000, MakeServeRequestId(host.GetLocalTime())};
   const auto submit = [&](uint64_t request_id, ClientRequest request) {
     host.GetNode().HandleRequest(host.GetLocalTime(), {handle.client, request_id}, kSimulatedUid,
                                  std::move(request));
@@ -110,7 +110,7 @@ TEST_F(SenderTranscriptTest, CancelledRunCannotAnswerTheRequeuedCall) {
   submit(handle.request_id, ServeRequest{kTestService});
   RequestFrame request = MakeRequest(2);
   transcript.Feed(kLead, request);
-  submit(2, ServeRequest{kTestService});
+  submit(handle.request_id + 1, ServeRequest{kTestService});
   submit(handle.request_id, RetireRequest{});
   submit(handle.request_id, StopRequest{});
   ASSERT_EQ(host.GetMetrics().calls_started, 3);

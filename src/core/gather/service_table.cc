@@ -13,6 +13,13 @@ void AppendCalls(std::vector<Call*>& calls, const std::vector<Call*>& more_calls
 }  // namespace
 
 Result<> ServiceTable::Register(RequestHandle handle, uint32_t uid, ServeRequest request) {
+  // Without the time, a renewal could restore an access list that a newer process has replaced.
+  if (!HasServeTime(handle.request_id)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the registration of service {:?} has no time; upgrade the program's coflow "
+                     "library to 0.6.0 or later",
+                     request.service);
+  }
   const auto registration_count = std::ranges::count(
       registrations_, uid, [](const auto& entry) { return entry.second->first.first; });
   if (std::cmp_greater_equal(registration_count, kMaxRegistrationsPerUser)) {
@@ -95,12 +102,6 @@ Result<Service*> ServiceTable::Authorize(ServiceNameView name, uint32_t caller_u
                      "the process that decides whether uid {} may call service {:?} of uid {} on "
                      "host {} has not reconnected",
                      caller_uid, name.second, name.first, host);
-  }
-  if (found->second.pool.HasConflictingAccessList(caller_uid, list->Allows(caller_uid))) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "the processes of service {:?} of uid {} on host {} disagree on uid {}, and "
-                     "one has the library of 0.5.0; restart the newest",
-                     name.second, name.first, host, caller_uid);
   }
   if (!list->Allows(caller_uid)) {
     return MakeError(ErrorCode::kPermissionDenied,

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "core/gather/gather_tuning.h"
 
 namespace coflow {
@@ -13,18 +12,13 @@ namespace {
 
 // After a restart, a registration that is not renewed for this long counts as ended.
 constexpr Duration kRenewalTimeout = 30s;
-// Of a registration by a library of 0.5.0 that may be a renewal. It precedes every other.
-constexpr Time kUnknownRegistrationTime{};
 
 }  // namespace
 
 void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
   const uint32_t worker_count = request.GetWorkerCount();
   std::ranges::sort(request.options.allowed_uids);
-  const Time serve_time = GetServeTime(handle.request_id);
-  const Time time = serve_time == Time::max() && request.may_be_renewal
-                        ? kUnknownRegistrationTime
-                        : std::min(serve_time, services_.now);
+  const Time time = std::min(GetServeTime(handle.request_id), services_.now);
   const auto position = std::ranges::find_if(registrations_, [&](const Registration& other) {
     return other.access_list.registration_time > time;
   });
@@ -34,15 +28,12 @@ void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
                  {time, std::move(request.options.allowed_uids), request.options.allow_all_users},
                  newer ? std::pair(newer->registration_time, newer->expiry)
                        : std::pair(time, std::optional<Time>()),
-                 services_.now,
                  worker_count});
   worker_count_ += worker_count;
   if (newer && (!awaited_list_ || newer->registration_time > awaited_list_->registration_time)) {
-    is_awaited_time_exact_ = !newer->expiry;
     newer->expiry = std::min(newer->expiry.value_or(kNever), services_.now + kRenewalTimeout);
     awaited_list_ = std::move(newer);
   }
-  IdentifyAwaitedRegistration();
   if (awaited_list_ &&
       registrations_.back().access_list.registration_time >= awaited_list_->registration_time) {
     awaited_list_.reset();
@@ -50,41 +41,13 @@ void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
   AnnounceAccessList();
 }
 
-// If the newest registration has no time, the older ones have returned its time with its list.
-// With an expiry, that time may be only an upper bound.
-void WorkerPool::IdentifyAwaitedRegistration() {
-  const AccessList* awaited = FindAwaitedAccessList();
-  if (awaited == nullptr || !is_awaited_time_exact_) return;
-  for (Registration& registration : registrations_) {
-    AccessList& list = registration.access_list;
-    if (list !=
-        AccessList{kUnknownRegistrationTime, awaited->allowed_uids, awaited->allow_all_users})
-      continue;
-    list.registration_time = awaited->registration_time;
-    return registrations_.sort([](const Registration& left, const Registration& right) {
-      return left.access_list.registration_time < right.access_list.registration_time;
-    });
-  }
-}
-
 void WorkerPool::AnnounceAccessList() {
   const AccessList* newest = FindAwaitedAccessList();
   if (newest == nullptr) newest = FindAccessList();
   if (newest == nullptr) return;
-  AccessList candidate;
-  for (const Registration& registration : registrations_) {
-    if (!MayBeNewest(registration) || registration.arrival_time < newest->registration_time)
-      continue;
-    candidate = registration.access_list;
-    candidate.registration_time = registration.arrival_time;
-    candidate.expiry = Time(kMaxEncodedDuration);
-    newest = &candidate;
-  }
   const std::pair version(newest->registration_time, newest->expiry);
   for (Registration& registration : registrations_) {
-    // A client of 0.5.0 cannot decode the reply.
-    if (registration.is_retired || GetServeTime(registration.handle.request_id) == Time::max())
-      continue;
+    if (registration.is_retired) continue;
     if (std::exchange(registration.announced, version) != version)
       services_.environment.SendReply(registration.handle, *newest);
   }
@@ -119,18 +82,6 @@ const AccessList* WorkerPool::FindAccessList() const {
 
 const AccessList* WorkerPool::FindAwaitedAccessList() const {
   return awaited_list_ && services_.now < awaited_list_->expiry ? &*awaited_list_ : nullptr;
-}
-
-bool WorkerPool::MayBeNewest(const Registration& registration) const {
-  return !registration.is_retired &&
-         registration.access_list.registration_time == kUnknownRegistrationTime &&
-         registration.arrival_time > FindAccessList()->registration_time;
-}
-
-bool WorkerPool::HasConflictingAccessList(uint32_t uid, bool is_allowed) const {
-  return std::ranges::any_of(registrations_, [&](const Registration& registration) {
-    return MayBeNewest(registration) && registration.access_list.Allows(uid) != is_allowed;
-  });
 }
 
 uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {

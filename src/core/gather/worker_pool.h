@@ -50,9 +50,6 @@ class WorkerPool {
   // Of a still newer registration that the node had before its restart, and that may yet be
   // renewed.
   [[nodiscard]] const AccessList* FindAwaitedAccessList() const;
-  // Whether a registration by a library of 0.5.0 that may be the newest has another answer for
-  // `uid`.
-  [[nodiscard]] bool HasConflictingAccessList(uint32_t uid, bool is_allowed) const;
   // Not counting retired registrations.
   [[nodiscard]] uint32_t GetWorkerCount() const { return worker_count_; }
   [[nodiscard]] Duration GetMeanHandlerTime() const { return mean_handler_time_; }
@@ -65,7 +62,6 @@ class WorkerPool {
         access_list;  // With the first registration's time, which can precede this incarnation.
     // The time and expiry of the list that the client takes for the newest.
     std::pair<Time, std::optional<Time>> announced;
-    Time arrival_time;
     uint32_t worker_count = 0;
     uint32_t held_count = 0;  // The delivered calls that hold a worker or wait for one.
     bool is_retired = false;
@@ -84,9 +80,6 @@ class WorkerPool {
   };
 
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
-  void IdentifyAwaitedRegistration();
-  // Whether `registration` has an unknown time, which can be later than every known one.
-  [[nodiscard]] bool MayBeNewest(const Registration& registration) const;
   void AnnounceAccessList();
   void ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative);
 
@@ -95,7 +88,6 @@ class WorkerPool {
   std::list<Registration> registrations_;           // From the oldest to the newest.
   absl::btree_map<uint64_t, Delivery> deliveries_;  // By call id.
   std::optional<AccessList> awaited_list_;
-  bool is_awaited_time_exact_ = false;
   HandlerTimeModel model_;
   uint32_t worker_count_ = 0;
   Histogram queue_seconds_{kCallSecondsBounds};
