@@ -109,7 +109,7 @@ uint32_t RequestScheduler::ComputeSmallGrantSize() const {
 // Handlers end at random times. By the tail of the M/G/1 queue, about one reply in a thousand then
 // finds the buffer full at the full headroom. A busy port accepts more losses instead of idling.
 double RequestScheduler::ComputeHeadroom(PortWork work) const {
-  const uint64_t buffer_size = ingress_.EstimateBufferSize();
+  const uint64_t buffer_size = services_.options.port_buffer_bytes;
   if (table_.GetCount(ShardState::kHeld) == 0 ||
       ingress_.GetReservedWork().wire_bytes < buffer_size * 3 / 4) {
     return 0;
