@@ -55,8 +55,6 @@ struct LeadFact {
   bool is_demotion_announced = false;
   uint32_t recorded_move_mask =
       0;  // A bit for each of `moves` that its old receiver has committed.
-  // The witnesses that were lost or had no watermark. Set only while the coflow can resume.
-  std::vector<HostId> unfilled_witnesses;
   // After a success, for each of `moves`: how many flows its target received in all.
   std::vector<uint32_t> target_flow_counts;
 
@@ -64,13 +62,15 @@ struct LeadFact {
   void Serialize(Codec& codec) {
     codec(spec, outcome, Fixed64{flow_list_digest}, is_acknowledged, deadline, moves);
     const bool has_counts = Codec::kIsDecoder || !target_flow_counts.empty();
-    const bool has_witnesses = has_counts || !unfilled_witnesses.empty();
-    if (has_witnesses || is_demotion_announced || recorded_move_mask != 0) {
+    if (has_counts || is_demotion_announced || recorded_move_mask != 0) {
       SerializeTrailingFields(codec, is_demotion_announced);
       SerializeTrailingFields(codec, recorded_move_mask);
     }
-    if (has_witnesses) SerializeTrailingFields(codec, unfilled_witnesses);
-    if (has_counts) SerializeTrailingFields(codec, target_flow_counts);
+    if (has_counts) {
+      std::vector<HostId> unfilled_witnesses;  // Only 0.6.0 has written any.
+      SerializeTrailingFields(codec, unfilled_witnesses);
+      SerializeTrailingFields(codec, target_flow_counts);
+    }
     codec.Require(ValidateSpec(spec).has_value());
   }
 };

@@ -42,7 +42,6 @@ void FactLog::HandleHistoryChange() {
   rewrites_.clear();
   uncommitted_changes_.clear();
   ClaimForeignFacts();
-  callbacks_.on_new_history();
 }
 
 void FactLog::ClaimForeignFacts() {
@@ -282,11 +281,7 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
       continue;
     }
     differing_ids_.insert(change.id);
-    if (claims_.contains({change.id.key, change.id.kind})) {
-      if (!group_.GetWitnessSet().lineage.merging_histories.empty())
-        callbacks_.on_replaced_fact(change);
-      continue;
-    }
+    if (claims_.contains({change.id.key, change.id.kind})) continue;
     if (table_.MergeFact(change, GetErasedVersion(change.id, link), watermark))
       last_merged_id = std::max(last_merged_id.value_or(change.id), change.id);
   }

@@ -28,16 +28,11 @@ class FactLog final : private WitnessGroup::Delegate {
     // caught up. `is_first`: no incarnation has caught up before.
     std::function<void(bool is_first)> on_merged;
     std::function<void()> on_caught_up;  // Runs from a timer, and again after each on_new_history.
-    // This host must catch up again, and may gain facts of coflows that it does not know.
-    std::function<void()> on_new_history;
-    std::function<void()> on_only_history;  // IsOnlyHistory has become true.
-    std::function<bool()> has_no_flows;     // Whether this host is known to hold no flows.
+    std::function<bool()> has_no_flows;  // Whether this host is known to hold no flows.
     // ExportTime now returns other clocks, or other witnesses are unfilled.
     std::function<void()> on_clock_change;
     // Gets each differing fact of a replica that is compared after the merge.
     std::function<void(const FactChange&)> on_unmerged_fact;
-    // Gets each fact of a joined history that a fact of this host's earlier history replaces.
-    std::function<void(const FactChange&)> on_replaced_fact;
     std::function<void()> on_first_epoch;  // Of this incarnation in each history.
   };
 
@@ -134,7 +129,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void HandleResignation() override;
   void HandleObsoleteHistory() override { table_.DiscardFacts(claims_); }
   void HandleHistoryChange() override;
-  void HandleHistoryConfirmation() override { callbacks_.on_only_history(); }
+  void HandleHistoryConfirmation() override {}
   void HandleSession(WitnessLink& link) override;
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }

@@ -12,8 +12,7 @@ ConversionRecord::ConversionRecord(FactLog& facts) : facts_(facts) {
 }
 
 bool ConversionRecord::IsComplete() const {
-  const WitnessSet& set = facts_.GetWitnessGroup().GetWitnessSet();
-  return !logs_.empty() || (set.GetHistory() != 0 && !HasMergedOrIsMerging(set, 0));
+  return !logs_.empty() || facts_.GetWitnessGroup().GetWitnessSet().GetHistory() != 0;
 }
 
 // The log comes last, because it makes the log's other coflows look released.

@@ -418,14 +418,6 @@ void Inventory::HandleExpiry(Holding& holding) {
   }
   if (holding.is_release_pending)
     return holding.expiry_timer.Set(RoundUpToSecond(services_.now + 1s));
-  // A cluster file that omits the other hosts can hide an earlier history with the coflow's flows.
-  if (facts_.GetWitnessGroup().GetWitnesses().empty() && !holding.spec.recomputable &&
-      !holding.was_sealed && !holding.outcome.IsFailure(holding.spec) &&
-      !IsCurrentLead(services_, holding.spec) &&
-      holdings_.size() < services_.options.max_coflow_count) {
-    return holding.expiry_timer.Set(
-        RoundUpToSecond(services_.now + services_.options.retry_period));
-  }
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
   if (holding.spec.finish_late) NoteChange(holding.key);

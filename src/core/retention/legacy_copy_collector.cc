@@ -24,8 +24,6 @@ void LegacyCopyCollector::HandleReport(HostId holder, const LegacyCopiesFrame& f
                     .spec = frame.spec, .is_ack = true, .other_receiver = frame.other_receiver});
   }
   if (MayCollect(key)) {
-    // An earlier history may have converted the disk, and released the coflow.
-    if (!facts_.IsOnlyHistory()) return;
     if (collections_.size() >= kIdleCoflowMultiple * services_.options.max_coflow_count &&
         !collections_.contains(key)) {
       return;

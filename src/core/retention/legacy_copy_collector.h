@@ -23,8 +23,6 @@ class LegacyCopyCollector {
         timer_(services.timers, [this] { WriteManifests(); }) {}
 
   void HandleReport(HostId holder, const LegacyCopiesFrame& frame);
-  // The facts are about to change through a merge.
-  void ResetRecord() { record_.reset(); }
 
  private:
   struct Collection {

@@ -121,7 +121,7 @@ void Migration::DropRecords() {
   if (!facts_.IsCaughtUp()) return;
   has_caught_up_ = true;
   coflows_.clear();
-  if (upgrade_ && facts_.IsOnlyHistory() && !owner_check_.DefersReads()) {
+  if (upgrade_ && !owner_check_.DefersReads()) {
     upgrade_.reset();
     obsolete_groups_.insert(kUpgradeGroup);
   }

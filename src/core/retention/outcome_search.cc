@@ -169,7 +169,7 @@ void OutcomeSearch::HandleCheck(HostId peer, const OutcomeCheckFrame& frame) {
     if (searches_.size() < kMaxBackgroundSearchCount) StartSearch(*holding);
     if (const auto search = searches_.find(frame.key); search != searches_.end())
       search->second.checking_hosts.insert(peer);
-  } else if ((holding != nullptr || facts_.IsOnlyHistory()) && !facts_.GetWriteError()) {
+  } else if (!facts_.GetWriteError()) {
     facts_.WaitUntilCommitted(kLazyDelay, [this, peer, frame] {
       transmitter_.Post(peer, OutcomeCheckFrame{frame.lead, frame.key, /*is_ack=*/true});
     });

@@ -128,10 +128,7 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   const bool is_awaiting_flow_count = holding == nullptr && operation.kind < Kind::kRelease &&
                                       operation.flow_ids.empty() &&
                                       operation.view->QueryFlowCount();
-  const bool may_be_in_other_history = holding == nullptr && !facts_.IsOnlyHistory() &&
-                                       !view.spec.recomputable && view.GetFlowCount() != 0U &&
-                                       !view.GetOutcome().IsFailure(view.spec);
-  if (!inventory_.IsKnown(view.key) || may_be_in_other_history) {
+  if (!inventory_.IsKnown(view.key)) {
     unrecovered_keys_.insert(view.key);
     if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
       return std::nullopt;

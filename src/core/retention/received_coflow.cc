@@ -117,10 +117,6 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     view_->EndSilence();
     holding_ = std::move(holding);
     holding_->deadline = view_->GetDeadline();
-    if (holding_->legacy_sequence == 0 && !IsCurrentLead(services_, frame.spec) &&
-        layers_.peers.GetBootId(frame.spec.lead) != frame.spec.lead_boot_id) {
-      holding_->legacy_sequence = kSequenceAfterConvertedLogs;
-    }
     if (!frame.outcome.moved_receivers.empty())
       inventory.RecordAssignment(*holding_, frame.flow_count);
     SetListedCount(frame.flow_count);

@@ -46,7 +46,6 @@ void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
     return layers_.transmitter.Post(peer, receipt, kPacedDelay);
   }
   // The sender erases its copy, and only the absence of a holding says that it may.
-  if (!layers_.facts.IsOnlyHistory()) return;
   layers_.facts.ConfirmCurrent(
       [&transmitter = layers_.transmitter, &inventory = layers_.inventory, peer, receipt] {
         if (inventory.FindHolding(receipt.key) == nullptr)

@@ -2,10 +2,9 @@
 
 namespace coflow {
 
-void ReleaseAdopter::AddFact(const FactChange& fact, bool is_other_history) {
+void ReleaseAdopter::AddFact(const FactChange& fact) {
   if (!fact.value || fact.id.kind != FactKind::kReceiver) return;
-  // History 0 can have facts of release 0.5.0, which lack has_expired_unsealed.
-  facts_.emplace_back(fact, is_other_history && GetHistoryId(fact.version.epoch) != 0);
+  facts_.push_back(fact);
   timer_.SetIfEarlier(services_.now);
 }
 
@@ -23,28 +22,22 @@ bool ReleaseAdopter::AdoptTombstone(CoflowKey key) {
 void ReleaseAdopter::AdoptSlice() {
   if (!inventory_.IsRecovered()) return;
   for (size_t count = 0; count < kSliceSize / 4 && !facts_.empty(); ++count, facts_.pop_front()) {
-    const auto& [fact, may_lack_manifest] = facts_.front();
+    const FactChange& fact = facts_.front();
     Holding* holding = inventory_.FindHolding(fact.id.key);
     if (holding == nullptr || holding->state < HoldingState::kSealed ||
         holding->state == HoldingState::kReleased) {
       continue;
     }
     const Bytes value = fact.value->GetResidentBytes();
-    fact.id.index == 0 ? AdoptRelease(*holding, value, may_lack_manifest)
-                       : AdoptFlowReleases(*holding, value);
+    fact.id.index == 0 ? AdoptRelease(*holding, value) : AdoptFlowReleases(*holding, value);
   }
   if (!facts_.empty()) timer_.Set(services_.now + kSliceInterval);
 }
 
 // Without a success, the release can be an expiry after which the flows were received again.
-void ReleaseAdopter::AdoptRelease(Holding& holding, Bytes value, bool may_lack_manifest) {
+void ReleaseAdopter::AdoptRelease(Holding& holding, Bytes value) {
   const auto fact = DecodeValue<ReceiverFact>(value);
   if (!fact || !fact->is_released || fact->is_moved) return;
-  // A job has released the coflow in a history that lacked its manifest.
-  if (may_lack_manifest && !fact->is_sealed && !fact->has_expired_unsealed &&
-      !fact->outcome.IsFailure(holding.spec)) {
-    return inventory_.ReleaseHolding(holding.spec, holding.key, Outcome(holding.outcome));
-  }
   if (fact->digest != holding.digest) return;
   if ((fact->is_sealed && fact->outcome.IsSuccess()) ||
       (fact->outcome.IsFailure(holding.spec) && holding.outcome.IsFailure(holding.spec))) {

@@ -2,7 +2,6 @@
 // the fault model, this host and that quorum can have lost a committed release. An uncommitted one
 // is adopted too, which is harmless: a Release may take effect although it has failed.
 // So is one that only a holder has recorded; see CopyTombstones.
-// It also repeats the releases of a history that this host merges with the one on its disk.
 #pragma once
 
 #include <deque>
@@ -17,7 +16,7 @@ class ReleaseAdopter {
       : services_(services), inventory_(inventory) {}
 
   // `fact` is a witness's value, which this host is about to overwrite.
-  void AddFact(const FactChange& fact, bool is_other_history = false);
+  void AddFact(const FactChange& fact);
   // A holder has freed copies of coflow `key` for a pending release. Releases the holding if it has
   // lost flows. Returns false while this host may still need that tombstone.
   bool AdoptTombstone(CoflowKey key);
@@ -26,12 +25,12 @@ class ReleaseAdopter {
 
  private:
   void AdoptSlice();
-  void AdoptRelease(Holding& holding, Bytes value, bool may_lack_manifest);
+  void AdoptRelease(Holding& holding, Bytes value);
   void AdoptFlowReleases(Holding& holding, Bytes value);
 
   NodeServices& services_;
   Inventory& inventory_;
-  std::deque<std::pair<FactChange, bool>> facts_;  // With AdoptRelease's may_lack_manifest.
+  std::deque<FactChange> facts_;
   Timer timer_{services_.timers, [this] { AdoptSlice(); }};
 };
 

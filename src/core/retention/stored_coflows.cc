@@ -16,25 +16,10 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
           services_, transmitter_, peers_, log_,
           {.on_merged = [this](bool is_first) { migration_.WriteFacts(is_first); },
            .on_caught_up = [this] { HandleCaughtUp(); },
-           .on_new_history =
-               [this] {
-                 lead_.ResetRecovery();
-                 loader_.ResetRecovery();
-                 legacy_collector_.ResetRecord();
-               },
-           .on_only_history =
-               [this] {
-                 migration_.DropRecords();
-                 readers_.HandleRecovery();
-               },
            .has_no_flows =
                [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
            .on_clock_change = [this] { lead_.HandleClockChange(); },
            .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); },
-           .on_replaced_fact =
-               [this](const FactChange& fact) {
-                 release_adopter_.AddFact(fact, /*is_other_history=*/true);
-               },
            .on_first_epoch = [this] { receiver_.HandleElection(); }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
@@ -278,7 +263,6 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   // The lead forgets a success or a move that the receivers have acknowledged, so they commit it
   // first.
   if (!inventory_.IsKnown(frame.key)) return;
-  if (holding == nullptr && frame.flow_count != 0U && !facts_.IsOnlyHistory()) return;
   if (holding == nullptr || peer != holding->spec.lead) return acknowledge();
   if (!frame.outcome.IsFinal(holding->spec)) {
     if (holding->spec.recomputable) return acknowledge();
@@ -413,8 +397,7 @@ void StoredCoflows::HandleVerdict(const CopyId& id, Integrity integrity) {
 }
 
 bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
-  if ((!inventory_.IsRecovered() || !facts_.IsOnlyHistory()) &&
-      services_.now >= start_time_ + GetRepairDelay(services_) &&
+  if (!inventory_.IsRecovered() && services_.now >= start_time_ + GetRepairDelay(services_) &&
       std::ranges::any_of(keys,
                           [&](CoflowKey key) { return inventory_.FindHolding(key) == nullptr; })) {
     return true;
@@ -430,14 +413,13 @@ bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
   if (holding != nullptr && holding->is_release_pending &&
       services_.now < holding->release_time + 2 * services_.options.outcome_timeout)
     return false;
-  return holding != nullptr
-             ? holding->state >= HoldingState::kExpiring
-             : inventory_.IsKnown(key) && facts_.IsOnlyHistory() && !receiver_.HasCoflow(key);
+  return holding != nullptr ? holding->state >= HoldingState::kExpiring
+                            : inventory_.IsKnown(key) && !receiver_.HasCoflow(key);
 }
 
 bool StoredCoflows::IsCopyUnused(CoflowKey key, const Attempt& attempt) const {
   if (AreCopiesObsolete(key)) return !inventory_.IsReleasePending(key);
-  if (!inventory_.IsKnown(key) || !facts_.IsOnlyHistory()) return false;
+  if (!inventory_.IsKnown(key)) return false;
   const Holding* holding = inventory_.FindHolding(key);
   if (holding == nullptr) return true;
   const ManifestFlow* flow = holding->manifest->FindFlow(attempt.flow_id);
@@ -501,8 +483,7 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyTombstonesFrame& frame) {
   for (const CoflowKey key : frame.keys) {
     if (release_adopter_.AdoptTombstone(key)) ack.keys.push_back(key);
   }
-  if (!ack.keys.empty() && facts_.IsOnlyHistory())
-    facts_.ConfirmCurrent([this, peer, ack] { transmitter_.Post(peer, ack); });
+  if (!ack.keys.empty()) facts_.ConfirmCurrent([this, peer, ack] { transmitter_.Post(peer, ack); });
 }
 
 // Only a response to a heartbeat frees a mirrored copy, and this host may be gone before the next.

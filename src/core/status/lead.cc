@@ -369,11 +369,6 @@ void Lead::StartRecovery(std::function<void()> on_recovered) {
   RecoverSlice();
 }
 
-void Lead::ResetRecovery() {
-  recovery_timer_.Stop();
-  recovery_cursor_ = 0;
-}
-
 bool Lead::AwaitsClock(const LeadFact& fact) {
   const Duration timeout =
       std::min<Duration>(fact.spec.timeout, services_.options.host_loss_timeout);
@@ -387,12 +382,7 @@ void Lead::RecoverSlice() {
     if (!key || coflows_.contains(*key)) continue;
     const auto fact = facts_.ReadFact<LeadFact>({*key, FactKind::kLead, 0});
     const CoflowKey list_owner = GetFlowListKey(*key);
-    if (fact && !fact->outcome.IsFinal(fact->spec) &&
-        facts_.MayHaveLostCommits(fact->unfilled_witnesses)) {
-      // The coflow may have ended, so its outcome is unknown for good.
-      EraseFlowList(facts_, *key);
-      facts_.EraseFacts(*key, FactKind::kLead);
-    } else if (fact && AwaitsClock(*fact)) {
+    if (fact && AwaitsClock(*fact)) {
       has_skipped_coflow_ = true;
     } else if (fact) {
       RestoreCoflow(*fact, *key);

@@ -23,8 +23,6 @@ class Lead {
   [[nodiscard]] uint64_t ComputeRestoredListDigest(const CoflowSpec& spec) const;
   // Restores the coflows of earlier incarnations from the facts, which must have caught up.
   void StartRecovery(std::function<void()> on_recovered);
-  // Stops a recovery, and lets the next one add the coflows of facts that are new by then.
-  void ResetRecovery();
 
   // `refusal`: why this host cannot take a new coflow. A bulk coflow's Open succeeds once its list
   // is committed, unless it is also a watch, whose client repeats it. Only such an Open waits for

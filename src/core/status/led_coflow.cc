@@ -43,7 +43,6 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   list_.digest = fact.flow_list_digest;
   moves_ = fact.moves;
   recorded_move_mask_ = fact.recorded_move_mask;
-  unfilled_witnesses_ = fact.unfilled_witnesses;
   target_flow_counts_ = fact.target_flow_counts;
   announced_.Merge(DescribeMoves(moves_));
   if (!announced_.IsFinal(spec_) && IsResumable()) {
@@ -69,13 +68,9 @@ void LedCoflow::ScheduleDeadlineCorrection() {
 }
 
 void LedCoflow::HandleClockChange() {
-  if (!IsResumable() || decided_.IsFinal(spec_)) return;
-  if (!decided_.HasEnded() && deadline_record_.LacksClock()) {
-    deadline_record_.RestartMeasurement();
-    CorrectDeadline();
-  } else if (unfilled_witnesses_ != lead_.facts_.GetWitnessGroup().ListUnfilledWitnesses()) {
-    WriteFact();
-  }
+  if (!IsResumable() || decided_.HasEnded() || !deadline_record_.LacksClock()) return;
+  deadline_record_.RestartMeasurement();
+  CorrectDeadline();
 }
 
 // A commit yields fresh readings of the witnesses' clocks.
@@ -546,14 +541,10 @@ void LedCoflow::WriteFact() {
   // Only a coflow that can resume needs the deadline after a reboot.
   if (decided_.IsFinal(spec_)) deadline.resize(1);
   if (is_deadline_lost_) deadline.push_back({kLostClockId, Time()});
-  unfilled_witnesses_ = decided_.IsFinal(spec_) || !CanResume(spec_)
-                            ? std::vector<HostId>()
-                            : facts.GetWitnessGroup().ListUnfilledWitnesses();
   facts.ClaimFacts(key_, FactKind::kLead);
   facts.WriteFact({key_, FactKind::kLead, 0},
                   LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_,
-                           is_demotion_announced_, recorded_move_mask_, unfilled_witnesses_,
-                           target_flow_counts_});
+                           is_demotion_announced_, recorded_move_mask_, target_flow_counts_});
 }
 
 void LedCoflow::WriteReceiverFacts() {

@@ -188,7 +188,6 @@ class LedCoflow {
   std::vector<uint32_t> target_flow_counts_;  // See LeadFact.
   size_t uncommitted_move_count_ = 0;
   uint32_t recorded_move_mask_ = 0;              // See LeadFact.
-  std::vector<HostId> unfilled_witnesses_;       // As in the last LeadFact.
   std::optional<HostId> list_cursor_;            // The receiver that DistributeList has reached.
   std::unique_ptr<FlowListWriter> list_writer_;  // Until the list is committed.
   Time list_write_time_;
