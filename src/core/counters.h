@@ -74,6 +74,9 @@ namespace coflow {
   X(witness_facts, "Those that it stores as a witness of other hosts")                 \
   X(witnessed_hosts, "Hosts whose facts depend on this host as a witness")             \
   X(catching_up, "1 until this host has caught up with its witnesses")                 \
+  X(needs_init, "1 while this host waits for silent hosts or for coflow init")         \
+  X(needs_recovery, "1 while this host waits for a quorum or for coflow recover")      \
+  X(conflicting_histories, "1 if this host has stopped because it has two histories")  \
   X(lagging_witnesses, "Witnesses of this or an absent host that are not up to date")  \
   X(commit_latency_ns, "Smoothed latency of a write to a majority of the witnesses")   \
   X(stored_bytes, "Bytes announced or received, and not released")                     \

@@ -7,6 +7,14 @@
 #include "core/retention/storeless.h"
 
 namespace coflow {
+namespace {
+
+auto MakeNoHistoryError(HostId host) {
+  return MakeError(ErrorCode::kInvalidArgument, "host {} has no data directory, and so no history",
+                   host);
+}
+
+}  // namespace
 
 struct Node::Impl {
   Impl(NodeOptions options, Environment& environment, Store* store, Policy& policy, Time now)
@@ -202,6 +210,22 @@ void Node::ConfirmPeers(Time now) {
 
 std::optional<Error> Node::GetFencingError() const {
   return impl_->stored ? impl_->stored->GetFencingError() : std::nullopt;
+}
+
+void Node::InitializeHistory(Time now, InitializationCallback callback) {
+  impl_->services.now = now;
+  if (!impl_->stored) return callback(MakeNoHistoryError(impl_->services.options.host));
+  impl_->stored->InitializeHistory(std::move(callback));
+}
+
+void Node::RecoverHistory(Time now, bool assume_current, RecoveryCallback callback) {
+  impl_->services.now = now;
+  if (!impl_->stored) return callback(MakeNoHistoryError(impl_->services.options.host));
+  impl_->stored->RecoverHistory(assume_current, std::move(callback));
+}
+
+HistoryStatus Node::GetHistoryStatus() const {
+  return impl_->stored ? impl_->stored->GetHistoryStatus() : HistoryStatus{};
 }
 
 void Node::RefuseNewCalls() { impl_->gathers.SetDraining(true); }

@@ -9,6 +9,7 @@
 #include "base/options.h"
 #include "core/counters.h"
 #include "core/environment.h"
+#include "core/history.h"
 #include "sched/policy.h"
 #include "store/store.h"
 
@@ -63,6 +64,14 @@ class Node {
   [[nodiscard]] Time GetEarliestGatherStartTime() const;
   // Set for good once this node knows that another daemon has run with its host id.
   [[nodiscard]] std::optional<Error> GetFencingError() const;
+  // `coflow init`: starts this host's first history although hosts are silent. Fails if any host
+  // knows an earlier one, or unless most hosts and most of its candidate voters respond.
+  // The callbacks of these two run once, from Poll, or at once on a node without a store.
+  void InitializeHistory(Time now, InitializationCallback callback);
+  // `coflow recover`: if this host has no quorum, starts a new history from the replicas that
+  // respond. The inherited flows are quarantined unless `assume_current`.
+  void RecoverHistory(Time now, bool assume_current, RecoveryCallback callback);
+  [[nodiscard]] HistoryStatus GetHistoryStatus() const;
   // Requests a sync, and tells the peers of the exit. Call before a clean exit, then send the
   // datagrams and wait until the store is durable.
   void PrepareShutdown(Time now);

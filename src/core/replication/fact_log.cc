@@ -35,6 +35,23 @@ void FactLog::Start() {
   if (group_.GetWitnessSet().version != FactVersion{}) ClaimForeignFacts();
 }
 
+void FactLog::InitializeHistory(InitializationCallback callback) {
+  log_.WaitUntilDurable(0s, [callback = std::move(callback)] {
+    callback(MakeError(ErrorCode::kUnavailable, "init is not implemented"));
+  });
+}
+
+void FactLog::RecoverHistory(bool /*assume_current*/, RecoveryCallback callback) {
+  log_.WaitUntilDurable(0s, [callback = std::move(callback)] {
+    callback(MakeError(ErrorCode::kUnavailable, "recover is not implemented"));
+  });
+}
+
+HistoryStatus FactLog::GetHistoryStatus() const {
+  if (auto error = GetFencingError()) return {HistoryState::kFenced, {}, std::move(error->message)};
+  return {IsCaughtUp() ? HistoryState::kReady : HistoryState::kStarting};
+}
+
 void FactLog::HandleHistoryChange() {
   SetState(state_, CatchUpState::kMerging);
   has_reported_epoch_ = false;

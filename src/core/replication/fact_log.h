@@ -10,6 +10,7 @@
 // A node that finds another history of its facts catches up with that too, and its own facts win.
 #pragma once
 
+#include "core/history.h"
 #include "core/replication/ballot_check.h"
 #include "core/replication/legacy_fact_rewriter.h"
 
@@ -34,6 +35,10 @@ class FactLog final : private WitnessGroup::Delegate {
     // Gets each differing fact of a replica that is compared after the merge.
     std::function<void(const FactChange&)> on_unmerged_fact;
     std::function<void()> on_first_epoch;  // Of this incarnation in each history.
+    // Returns the value that `fact`, which RecoverHistory has inherited, gets in the new history,
+    // or null to erase it. No replica gets such a fact in any other way. After a crash it is called
+    // for the remaining facts, without `assume_current`.
+    std::function<PayloadRef(const FactChange& fact, bool assume_current)> inherit_fact;
   };
 
   FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -51,6 +56,10 @@ class FactLog final : private WitnessGroup::Delegate {
 
   // Call once the table is restored.
   void Start();
+  // See Node.
+  void InitializeHistory(InitializationCallback callback);
+  void RecoverHistory(bool assume_current, RecoveryCallback callback);
+  [[nodiscard]] HistoryStatus GetHistoryStatus() const;
   // Unless this holds too, a host that has caught up may lack the facts from before a disk loss.
   [[nodiscard]] bool IsOnlyHistory() const { return group_.IsOnlyHistory(); }
   [[nodiscard]] bool IsCaughtUp() const override { return state_ == CatchUpState::kCaughtUp; }
@@ -104,6 +113,8 @@ class FactLog final : private WitnessGroup::Delegate {
   [[nodiscard]] bool IsBacklogged() const;
   // The cause, if new coflows should be refused because their facts could not be committed.
   [[nodiscard]] std::optional<Error> GetWriteError() const;
+  // The same, or this host would keep the only copy of a new coflow without allow_single_copy.
+  [[nodiscard]] std::optional<Error> GetAdmissionError() const { return GetWriteError(); }
   // For a request that has timed out: adds a cause on this host, if there is one.
   [[nodiscard]] Error ExplainError(Error error) const;
 

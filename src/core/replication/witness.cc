@@ -1,8 +1,5 @@
 #include "core/replication/witness.h"
 
-#include "core/status/accepted_manifests.h"
-#include "wire/facts.h"
-
 namespace coflow {
 namespace {
 
@@ -61,6 +58,11 @@ Witness::Replica::Replica(Witness& witness, HostId replica_owner)
 
 Witness::Replica& Witness::GetReplica(HostId owner) {
   return replicas_.try_emplace(owner, *this, owner).first->second;
+}
+
+const FactTable* Witness::FindTable(HostId owner) const {
+  const auto replica = replicas_.find(owner);
+  return replica == replicas_.end() ? nullptr : &replica->second.table;
 }
 
 WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
@@ -265,7 +267,7 @@ void Witness::AcknowledgeWrite(Replica& replica, const Session& written) {
     return log_.WaitUntilDurable(0s, [this, &replica, written] {
       if (replica.session.id == written.id &&
           !std::exchange(replica.session.has_durable_watermark, true)) {
-        successes_.InvalidateLead(replica.owner);
+        observer_.InvalidateOwner(replica.owner);
         UpdateRemoval(replica);
       }
       AcknowledgeWrite(replica, written);
@@ -286,32 +288,6 @@ void Witness::HandleFrame(HostId peer, const WitnessScanFrame& frame) {
                           page.begin, page.end);
   }
   transmitter_.Post(peer, page);
-}
-
-void Witness::HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
-  LeadFactFrame response{frame.lead, frame.key};
-  const auto replica = replicas_.find(frame.lead);
-  if (replica == replicas_.end()) return transmitter_.Post(peer, response);
-  const FactTable& table = replica->second.table;
-  response.witnesses = table.GetWitnesses();
-  response.watermark = table.GetWatermark();
-  const auto entry = table.GetFacts().find({frame.key, FactKind::kLead, 0});
-  if (const auto fact = entry != table.GetFacts().end()
-                            ? DecodeValue<LeadFact>(entry->second.value->GetResidentBytes())
-                            : std::nullopt) {
-    const FactVersion watermark = replica->second.owner_watermark;
-    response.version = entry->second.version;
-    response.outcome = fact->outcome;
-    response.outcome.Merge(DescribeMoves(fact->moves));
-    response.flow_count = GetTargetFlowCount(fact->moves, fact->target_flow_counts, peer);
-    response.manifest_sum = FindAcceptedManifestSum(table, frame.key, peer);
-    response.is_from_lead =
-        response.version.epoch == watermark.epoch && response.version <= watermark;
-  }
-  if (!response.outcome.IsSuccess() || response.is_from_lead)
-    return transmitter_.Post(peer, response);
-  if (!log_.GetStore().GetWriteError())
-    log_.WaitUntilDurable(0s, [this, peer, response] { transmitter_.Post(peer, response); });
 }
 
 void Witness::RecordContact(Replica& replica, HostId coordinator) {
@@ -376,11 +352,11 @@ void Witness::HandleResignation(Replica& replica) {
 bool Witness::MayEraseFacts(HostId owner) const {
   const auto expiry = removal_expiries_.find(owner);
   return expiry != removal_expiries_.end() && services_.now >= expiry->second &&
-         !successes_.IsAwaited(owner);
+         !observer_.IsAwaited(owner);
 }
 
 void Witness::UpdateRemoval(Replica& replica) {
-  successes_.UpdateLead(replica.owner, replica.table);
+  observer_.UpdateOwner(replica.owner, replica.table);
   const auto expiry = removal_expiries_.find(replica.owner);
   if (expiry == removal_expiries_.end()) return replica.removal_timer.Stop();
   replica.removal_timer.Set(std::max(services_.now, expiry->second));
@@ -443,7 +419,7 @@ void Witness::HandleMembership() {
   }
 }
 
-void Witness::SetDraining(bool is_draining) {
+void Witness::SetDraining(bool is_draining, std::function<bool()> /*is_last_step*/) {
   if (std::exchange(is_draining_, is_draining) == is_draining) return;
   for (auto& [owner, replica] : replicas_) {
     SendDrainNotice(replica);
@@ -465,7 +441,7 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
     // Nobody monitors a replica without facts, and a host that cannot write is no deputy.
     const bool is_lost = peers_.HasFailedDisk() && !ExpectsHeartbeats(replica);
     if (!IsNeeded(replica) || replica.is_replaced || is_lost || IsAbandoned(replica)) {
-      metrics.witnessed_hosts += successes_.IsAwaited(owner);
+      metrics.witnessed_hosts += observer_.IsAwaited(owner);
       continue;
     }
     metrics.witnessed_hosts += !replica.may_leave;

@@ -6,17 +6,30 @@
 #include <map>
 
 #include "core/replication/deputy.h"
-#include "core/status/unrecorded_successes.h"
 
 namespace coflow {
 
 class Witness {
  public:
-  Witness(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log)
+  // What interprets the replicas of owners that have left the cluster file.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Called after each change of the membership, with the replica of `owner`.
+    virtual void UpdateOwner(HostId owner, const FactTable& table) = 0;
+    // The replica may have gained facts, so the next UpdateOwner must read it again.
+    virtual void InvalidateOwner(HostId owner) = 0;
+    // Whether a host of the cluster may need the replica of `owner`.
+    [[nodiscard]] virtual bool IsAwaited(HostId owner) const = 0;
+  };
+
+  Witness(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
+          Observer& observer)
       : services_(services),
         transmitter_(transmitter),
         peers_(peers),
         log_(log),
+        observer_(observer),
         membership_(services.options.membership) {}
 
   // For the replay of the log.
@@ -25,16 +38,21 @@ class Witness {
   void HandleFrame(HostId peer, const WitnessOpenFrame& frame);
   void HandleFrame(HostId peer, const WitnessWriteFrame& frame);
   void HandleFrame(HostId peer, const WitnessScanFrame& frame);
-  void HandleFrame(HostId peer, const LeadFactQueryFrame& frame);
-  void HandleAck(HostId peer, const OutcomeCheckFrame& frame) { successes_.HandleAck(peer, frame); }
   void HandleIncarnation(HostId peer, bool has_restarted);
   // Call it after the replay of the log too.
   void HandleMembership();
-  // A draining host asks every coordinator to replace it.
-  void SetDraining(bool is_draining);
+  // A draining host asks every coordinator to replace it. Once `is_last_step` has returned true, it
+  // also asks those that have no replacement to remove it.
+  void SetDraining(bool is_draining, std::function<bool()> is_last_step);
   // Each replica counts as lagging until its coordinator, or a deputy's witnesses, respond again.
   void ConfirmCoordinators();
 
+  // Null unless this host has a replica of `owner` that counts in quorums.
+  [[nodiscard]] const FactTable* FindTable(HostId owner) const;
+  // The last durable watermark of that replica that `owner` itself has sent to this incarnation.
+  [[nodiscard]] FactVersion GetOwnerWatermark(HostId owner) const {
+    return replicas_.at(owner).owner_watermark;
+  }
   // Null unless this host is the deputy of `owner`.
   WitnessGroup* FindDeputyGroup(HostId owner);
   // The committed facts of an owner that has left the cluster file. Null except on its deputy.
@@ -121,8 +139,8 @@ class Witness {
   Transmitter& transmitter_;
   Peers& peers_;
   LogWriter& log_;
+  Observer& observer_;
   std::map<HostId, Replica> replicas_;
-  UnrecordedSuccesses successes_{services_, transmitter_};
   std::shared_ptr<const Membership> membership_;  // At the last HandleMembership.
   // The hosts that were added while this node ran, with the request id of their first search.
   std::map<HostId, std::optional<uint64_t>> added_hosts_;

@@ -11,7 +11,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       transmitter_(ports.GetTransmitter()),
       peers_(ports.GetPeers()),
       log_(services_, store),
-      witness_(services_, transmitter_, peers_, log_),
+      witness_(services_, transmitter_, peers_, log_, successes_),
       facts_(
           services_, transmitter_, peers_, log_,
           {.on_merged = [this](bool is_first) { migration_.WriteFacts(is_first); },
@@ -282,7 +282,7 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const OutcomeCheckFrame& frame) {
   if (!frame.absent_receiver) {
-    frame.is_ack ? witness_.HandleAck(peer, frame) : outcome_search_.HandleCheck(peer, frame);
+    frame.is_ack ? successes_.HandleAck(peer, frame) : outcome_search_.HandleCheck(peer, frame);
   } else if (frame.is_ack && frame.released_flow_count) {
     lead_.HandleAbsentRelease(frame.key, *frame.absent_receiver, *frame.released_flow_count);
   } else if (frame.is_ack) {
@@ -744,7 +744,11 @@ void StoredCoflows::HandleEgressEvents() {
 void StoredCoflows::SetDraining(bool is_draining) {
   receiver_.GetLimits().SetDraining(is_draining);
   lead_.SetDraining(is_draining);
-  witness_.SetDraining(is_draining);
+  witness_.SetDraining(is_draining, [this] {
+    NodeMetrics metrics;
+    AddGauges(metrics);
+    return CountDrainWork(metrics) == metrics.witnessed_hosts;
+  });
   facts_.SetDraining(is_draining);
   mirror_.SetDraining(is_draining);
   handover_.SetDraining(is_draining);

@@ -18,7 +18,9 @@
 #include "core/retention/receiver.h"
 #include "core/retention/release_adopter.h"
 #include "core/retention/sender.h"
+#include "core/status/lead_fact_responder.h"
 #include "core/status/stored_shedding.h"
+#include "core/status/unrecorded_successes.h"
 #include "core/status/watchers.h"
 
 namespace coflow {
@@ -41,7 +43,7 @@ class StoredCoflows {
     lead_.HandleAck(peer, frame);
   }
   void HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
-    witness_.HandleFrame(peer, frame);
+    AnswerLeadFactQuery(witness_, log_, transmitter_, peer, frame);
   }
   void HandleFrame(HostId peer, const LeadFactFrame& frame) {
     outcome_search_.HandleResponse(peer, frame);
@@ -84,6 +86,15 @@ class StoredCoflows {
   void PollStorage();
   void HandleIngressEvents();
   void HandleEgressEvents();
+
+  // See Node.
+  void InitializeHistory(InitializationCallback callback) {
+    facts_.InitializeHistory(std::move(callback));
+  }
+  void RecoverHistory(bool assume_current, RecoveryCallback callback) {
+    facts_.RecoverHistory(assume_current, std::move(callback));
+  }
+  [[nodiscard]] HistoryStatus GetHistoryStatus() const { return facts_.GetHistoryStatus(); }
 
   void SetDraining(bool is_draining);
   void ConfirmPeers();
@@ -129,6 +140,7 @@ class StoredCoflows {
   Transmitter& transmitter_;
   Peers& peers_;
   LogWriter log_;
+  UnrecordedSuccesses successes_{services_, transmitter_};
   Witness witness_;
   FactLog facts_;
   Timing timing_;

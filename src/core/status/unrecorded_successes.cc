@@ -14,7 +14,7 @@ std::optional<Value> ReadLeadFact(const FactTable& table, CoflowKey key, uint32_
 
 }  // namespace
 
-void UnrecordedSuccesses::UpdateLead(HostId lead, const FactTable& table) {
+void UnrecordedSuccesses::UpdateOwner(HostId lead, const FactTable& table) {
   if (services_.options.membership->Contains(lead)) {
     if (absent_leads_.erase(lead) == 0) return;
     absl::erase_if(entries_, [&](const Entry& entry) { return std::get<0>(entry) == lead; });

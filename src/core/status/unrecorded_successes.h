@@ -6,26 +6,23 @@
 #include <absl/container/btree_set.h>
 
 #include "core/peer/transmitter.h"
-#include "core/replication/fact_table.h"
+#include "core/replication/witness.h"
 
 namespace coflow {
 
-class UnrecordedSuccesses {
+class UnrecordedSuccesses final : public Witness::Observer {
  public:
   UnrecordedSuccesses(NodeServices& services, Transmitter& transmitter)
       : services_(services),
         transmitter_(transmitter),
         timer_(services.timers, [this] { SendChecks(); }) {}
 
-  // Call after each change of the membership, with the replica of `lead`.
-  void UpdateLead(HostId lead, const FactTable& table);
-  // The replica may have gained facts, so the next UpdateLead must read it again.
-  void InvalidateLead(HostId lead) { absent_leads_.erase(lead); }
+  void UpdateOwner(HostId lead, const FactTable& table) override;
+  void InvalidateOwner(HostId lead) override { absent_leads_.erase(lead); }
   void HandleAck(HostId peer, const OutcomeCheckFrame& frame) {
     entries_.erase({frame.lead, peer, frame.key});
   }
-  // Whether a host of the cluster may need the replica of `lead`.
-  [[nodiscard]] bool IsAwaited(HostId lead) const;
+  [[nodiscard]] bool IsAwaited(HostId lead) const override;
 
  private:
   using Entry = std::tuple<HostId, HostId, CoflowKey>;  // The lead, the receiver and the coflow.

@@ -1,0 +1,32 @@
+#include "core/status/lead_fact_responder.h"
+
+#include "core/status/accepted_manifests.h"
+
+namespace coflow {
+
+void AnswerLeadFactQuery(const Witness& witness, LogWriter& log, Transmitter& transmitter,
+                         HostId peer, const LeadFactQueryFrame& frame) {
+  LeadFactFrame response{frame.lead, frame.key};
+  const FactTable* table = witness.FindTable(frame.lead);
+  if (table == nullptr) return transmitter.Post(peer, response);
+  response.witnesses = table->GetWitnesses();
+  response.watermark = table->GetWatermark();
+  const FactChange entry = table->GetCurrentValue({frame.key, FactKind::kLead, 0});
+  if (const auto fact =
+          entry.value ? DecodeValue<LeadFact>(entry.value->GetResidentBytes()) : std::nullopt) {
+    const FactVersion watermark = witness.GetOwnerWatermark(frame.lead);
+    response.version = entry.version;
+    response.outcome = fact->outcome;
+    response.outcome.Merge(DescribeMoves(fact->moves));
+    response.flow_count = GetTargetFlowCount(fact->moves, fact->target_flow_counts, peer);
+    response.manifest_sum = FindAcceptedManifestSum(*table, frame.key, peer);
+    response.is_from_lead =
+        response.version.epoch == watermark.epoch && response.version <= watermark;
+  }
+  if (!response.outcome.IsSuccess() || response.is_from_lead)
+    return transmitter.Post(peer, response);
+  if (!log.GetStore().GetWriteError())
+    log.WaitUntilDurable(0s, [&transmitter, peer, response] { transmitter.Post(peer, response); });
+}
+
+}  // namespace coflow
