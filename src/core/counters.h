@@ -69,6 +69,8 @@ namespace coflow {
   X(unrecorded_outcomes, "Outcomes that this lead or a receiver has yet to commit")    \
   X(held_copies, "Second copies of flows that this host holds for their receivers")    \
   X(held_copy_bytes, "Bytes of those copies, which storage_quota_bytes limits")        \
+  X(orphaned_flows, "Flows and copies kept without a manifest or a known release")     \
+  X(orphaned_bytes, "Bytes of those orphans, which count in storage_quota_bytes")      \
   X(unrepaired_flows, "Flows that are not known to have two copies")                   \
   X(own_facts, "Statuses and parts of manifests that this host replicates")            \
   X(witness_facts, "Those that it stores as a witness of other hosts")                 \

@@ -246,6 +246,16 @@ void Node::PrepareShutdown(Time now) {
   impl_->peers.AnnounceShutdown();
 }
 
+std::vector<OrphanReport> Node::ListOrphans(Time /*now*/, const std::optional<CopyId>& /*after*/) {
+  return {};
+}
+
+Result<PayloadRef> Node::GetOrphanPayload(const CopyId& id) {
+  return MakeError(ErrorCode::kInvalidArgument, "flow {} is no orphan", id.flow_id);
+}
+
+bool Node::PruneOrphans(Time /*now*/, CoflowKey /*key*/, HostId /*receiver*/) { return false; }
+
 std::vector<ServiceReport> Node::ListServices() const { return impl_->gathers.ListServices(); }
 
 NodeMetrics Node::GetMetrics() const {

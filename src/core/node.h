@@ -10,6 +10,7 @@
 #include "core/counters.h"
 #include "core/environment.h"
 #include "core/history.h"
+#include "core/orphan_report.h"
 #include "sched/policy.h"
 #include "store/store.h"
 
@@ -75,6 +76,13 @@ class Node {
   // Requests a sync, and tells the peers of the exit. Call before a clean exit, then send the
   // datagrams and wait until the store is durable.
   void PrepareShutdown(Time now);
+
+  // The first kMaxOrphanPageSize orphans whose ids follow `after`, sorted by id.
+  [[nodiscard]] std::vector<OrphanReport> ListOrphans(Time now, const std::optional<CopyId>& after);
+  // The bytes are on the disk. They are intact only if their checksum is `id.checksum`.
+  [[nodiscard]] Result<PayloadRef> GetOrphanPayload(const CopyId& id);
+  // Starts to erase the orphans of one coflow and receiver. Returns false if there are none.
+  bool PruneOrphans(Time now, CoflowKey key, HostId receiver);
 
   [[nodiscard]] NodeMetrics GetMetrics() const;
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;

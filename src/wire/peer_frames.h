@@ -54,6 +54,7 @@ struct PongFrame {
   Time sent_time;                 // On the responder's clock.
   Duration hold_time{};           // For how long the Ping waited in the responder's socket.
   uint64_t capabilities = 0;      // The responder's; see Capability.
+  uint64_t directory_id = 0;      // The responder's DirectoryId.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -62,7 +63,9 @@ struct PongFrame {
                    has_failed_disk, has_other_address);
     codec(ping, sent_time, hold_time);
     codec.Require(hold_time >= Duration::zero());
-    if (Codec::kIsDecoder || capabilities != 0) SerializeTrailingFields(codec, capabilities);
+    const bool has_directory = Codec::kIsDecoder || directory_id != 0;
+    if (has_directory || capabilities != 0) SerializeTrailingFields(codec, capabilities);
+    if (has_directory) SerializeTrailingFields(codec, Fixed64{directory_id});
   }
 };
 

@@ -5,6 +5,7 @@
 
 #include "store/store.h"
 #include "wire/legacy_records.h"
+#include "wire/receiver_state.h"
 
 namespace coflow {
 
@@ -23,6 +24,9 @@ enum class GroupKind : uint8_t {
   kClock,
   kCopyTombstone,
   kScrubPosition,
+  kIncarnation,
+  kContinuity,
+  kOrphan,
 };
 
 constexpr Group MakeGroup(uint64_t key, GroupKind kind) {
@@ -93,10 +97,12 @@ struct CopyRecord {
   CoflowSpec spec;
   HostId receiver = 0;
   Attempt attempt;
+  uint32_t generation = 0;  // Of the receiver's ContinuityRecord, or 0 for none.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, receiver, attempt);
+    if (Codec::kIsDecoder || generation != 0) SerializeTrailingFields(codec, generation);
   }
 };
 
@@ -105,10 +111,12 @@ struct CopyBatchRecord {
   CoflowSpec spec;
   HostId receiver = 0;
   std::vector<Attempt> attempts;
+  uint32_t generation = 0;  // As in CopyRecord.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, receiver, attempts);
+    if (Codec::kIsDecoder || generation != 0) SerializeTrailingFields(codec, generation);
   }
 };
 
@@ -208,12 +216,58 @@ struct MissingFlowReleaseRecord {
   }
 };
 
+// kIncarnation, with the boot id as the key: the start of an incarnation.
+struct IncarnationRecord {
+  uint64_t directory_id = 0;
+  LogSequence start_sequence = 0;  // The last one that earlier incarnations left in the log.
+  LogSequence directory_start_sequence = 0;  // The last one from before the id of the directory.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{directory_id}, start_sequence, directory_start_sequence);
+  }
+};
+
+// kContinuity, with a receiver as the key: the state of that host on which the copies with this
+// `generation` rely. The last one counts.
+struct ContinuityRecord {
+  uint32_t generation = 0;
+  BootId boot_id = 0;  // The last incarnation that this host has seen, or 0.
+  ReceiverState state;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(generation, Fixed64{boot_id}, state);
+  }
+};
+
+enum class OrphanCause : uint8_t {
+  kUnknownToReceiver,  // A second copy, of which its receiver may have lost the manifest.
+  kReceiverRemoved,    // A second copy for a host in removed_host_ids.
+  kNoManifest,         // A flow that this host has received.
+};
+
+// kOrphan: the bytes of one coflow and receiver are orphans. The last one counts.
+struct OrphanRecord {
+  CoflowKey key = 0;
+  HostId receiver = 0;
+  OrphanCause cause = OrphanCause::kUnknownToReceiver;
+  Duration age{};
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, receiver, cause, age);
+    codec.Require(cause <= OrphanCause::kNoManifest && age >= Duration::zero());
+  }
+};
+
 // The order is the disk format: append only.
 using Record =
     std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord, legacy::TombstoneRecord,
                  legacy::CopyRecord, legacy::LeadRecord, FlowListRecord, legacy::WitnessRecord,
                  legacy::RemovalRecord, FlowBatchRecord, SpecRecord, CopyRecord, FactRecord,
                  legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord, UpgradeRecord, ClockRecord,
-                 CopyTombstoneRecord, IntactRecord, ScrubPositionRecord, MissingFlowReleaseRecord>;
+                 CopyTombstoneRecord, IntactRecord, ScrubPositionRecord, MissingFlowReleaseRecord,
+                 IncarnationRecord, ContinuityRecord, OrphanRecord>;
 
 }  // namespace coflow

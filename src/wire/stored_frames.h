@@ -3,6 +3,7 @@
 
 #include "wire/facts.h"
 #include "wire/key.h"
+#include "wire/receiver_state.h"
 #include "wire/transfer_frames.h"
 
 namespace coflow {
@@ -50,10 +51,12 @@ struct ReceiptFrame {
   bool is_released = false;  // The receiver will never need a copy of the attempt.
   Outcome outcome;
   std::optional<Duration> time_left;  // From the lead, it shows the sender the lead's clock.
+  uint64_t log_sequence = 0;  // Of a LogPosition; only for an accepted attempt that needs its copy.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, flow_id, Fixed64{checksum}, result, is_released, outcome, time_left);
+    if (Codec::kIsDecoder || log_sequence != 0) SerializeTrailingFields(codec, log_sequence);
     codec.Require(result <= AttemptResult::kCorrupt);
   }
 };
@@ -280,6 +283,8 @@ struct CopyOfferFrame {
   bool has_alternative = false;  // Another host could keep the copy, so a draining one refuses.
   // The copy replaces one on a draining host, so a draining destination refuses even if it has it.
   bool is_handover = false;
+  // From another holder: the state of the receiver on which that host's copy relies, if any.
+  std::optional<ReceiverState> receiver_state;
 
   static CoflowKey GetTransferKey(CoflowKey key, bool has_deadline) {
     return ~key ^ static_cast<CoflowKey>(has_deadline);
@@ -292,6 +297,7 @@ struct CopyOfferFrame {
   void Serialize(Codec& codec) {
     codec(spec, receiver, attempt, time_left);
     SerializeFlags(codec, has_alternative, is_handover);
+    if (Codec::kIsDecoder || receiver_state) SerializeTrailingFields(codec, receiver_state);
     codec.Require(ValidateSpec(spec).has_value());
   }
 };
@@ -353,10 +359,12 @@ struct CopyHandoverFrame {
   Attempt attempt;
   Time time;
   bool is_ack = false;
+  bool is_replaced = false;  // With `is_ack`: the manifest lists the attempt, with another holder.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, attempt, time, is_ack);
+    if (Codec::kIsDecoder || is_replaced) SerializeTrailingFields(codec, is_replaced);
   }
 };
 
@@ -400,6 +408,24 @@ struct KeyedOutcome {
   }
 };
 
+// The part of a heartbeat or its response from which a holder decides whether it may erase copies.
+struct ErasureEvidence {
+  std::vector<LogPosition> positions;  // In a heartbeat: the holder's, of earlier incarnations.
+  // The others are set in a response.
+  bool is_rolled_back = false;  // The receiver's log lacks one of those positions.
+  uint64_t log_sequence = 0;    // Of the current LogPosition, or 0.
+  uint64_t release_mask = 0;    // A bit for each key whose release by a job is recorded.
+  uint64_t orphan_mask = 0;  // A bit for each key of which the receiver may have lost a manifest.
+
+  bool operator==(const ErasureEvidence&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(positions, is_rolled_back, log_sequence, release_mask, orphan_mask);
+    codec.Require(positions.size() <= kMaxLogPositionCount);
+  }
+};
+
 // Holder to receiver: a heartbeat, with some of the coflows of which the holder has idle copies.
 struct HeldCopiesFrame {
   Time time;
@@ -412,14 +438,17 @@ struct HeldCopiesFrame {
   std::vector<KeyedOutcome> outcomes;  // In a response: some of those outcomes.
   // In a response: a bit for each of `keys` whose release the witnesses have not synced.
   uint64_t pending_release_mask = 0;
+  ErasureEvidence evidence;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(time, keys);
     SerializeTrailingFields(codec, needs_mirror);
     SerializeTrailingFields(codec, unknown_outcome_mask, outcomes);
-    if (Codec::kIsDecoder || pending_release_mask != 0)
+    const bool has_evidence = Codec::kIsDecoder || evidence != ErasureEvidence{};
+    if (has_evidence || pending_release_mask != 0)
       SerializeTrailingFields(codec, pending_release_mask);
+    if (has_evidence) SerializeTrailingFields(codec, evidence);
   }
 };
 

@@ -67,6 +67,11 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] BootId GetBootId(HostId peer) const;
   // Whether that incarnation has announced `capability`. False until it is verified.
   [[nodiscard]] bool HasCapability(HostId peer, Capability capability) const;
+  // The data directory of that incarnation. 0 if it has none, or is of release 0.6.0.
+  [[nodiscard]] DirectoryId GetDirectoryId(HostId peer) const {
+    const auto found = peers_.find(peer);
+    return found == peers_.end() ? 0 : found->second.directory_id;
+  }
   // True if a later incarnation of `peer` has replaced `boot_id`. Only the last one is remembered.
   [[nodiscard]] bool IsReplaced(HostId peer, BootId boot_id) const {
     const auto found = peers_.find(peer);
@@ -134,6 +139,7 @@ class Peers final : private HandshakePacer::Delegate {
     bool has_shut_down = false;
     PeerClock clock;
     uint64_t capabilities = 0;
+    DirectoryId directory_id = 0;
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;
