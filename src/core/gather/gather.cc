@@ -25,9 +25,8 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       services_(resources.ports.GetServices()),
       handle_(handle),
       query_(query),
-      table_(
-          ComputeChecksum(AsBytes(request.service)) + request.service_owner_uid.value_or(query.uid),
-          std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
+      table_(ComputeServiceKey(request.service_owner_uid.value_or(query.uid), request.service),
+             std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
       request_(std::move(request)),
       history_(std::move(history)),
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
@@ -212,6 +211,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
   cost_.AddReply(shard.index, shard.handler_time);
   history_->GetQueueTime().AddSample(frame.queue_time_us * 1us, request_.timeout, table_.GetSize());
   const Duration handler_time = GetCallTime(frame);
+  shard.lateness = std::max(services_.now - shard.GetDueTime(handler_time), Duration::zero());
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
   monitor_.RecordAnnouncement(shard, peer, handler_time);
   shard.host = peer;

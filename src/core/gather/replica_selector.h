@@ -20,6 +20,10 @@ static_assert(kMaxReplicaCount <= 8);
 // A hash of a service's owner and name.
 using ServiceKey = uint64_t;
 
+inline ServiceKey ComputeServiceKey(uint32_t owner_uid, std::string_view name) {
+  return ComputeChecksum(std::as_bytes(std::span(name))) + owner_uid;
+}
+
 class ReplicaSelector {
  public:
   ReplicaSelector(NodeServices& services, Peers& peers) : services_(services), peers_(peers) {}
@@ -30,6 +34,9 @@ class ReplicaSelector {
   // The index of the replica to use, starting from `offset`; absent if all are in `excluded`.
   std::optional<uint8_t> Select(ServiceKey service, const ReplicaList& replicas, uint32_t offset,
                                 ReplicaSet excluded);
+  bool IsOutlier(ServiceKey service, HostId host) {
+    return IsSilent(host) || GetSkipShare(service, host) > 0;
+  }
   // `host` answered a call of `service`; or it had the call, and another replica answered.
   void RecordSuccess(ServiceKey service, HostId host);
   void RecordLoss(ServiceKey service, HostId host, double weight);

@@ -291,7 +291,11 @@ void RequestScheduler::MarkSent(Shard& shard, ShardState state, PortWork work, T
   if (shard.state != ShardState::kUngranted && shard.request_count < UINT8_MAX) {
     ++shard.request_count;
   }
-  if (std::exchange(shard.needs_body, false)) shard.start_time = services_.now;
+  if (shard.state == ShardState::kUngranted || shard.needs_body) shard.grant_time = wait_time;
+  if (std::exchange(shard.needs_body, false)) {
+    shard.start_time = services_.now;
+    shard.delivery_time = services_.now + writer_.GetUploadTime();
+  }
   table_.SetState(shard, state);
   shard.reservation += work;
   shard.wait_time = wait_time;

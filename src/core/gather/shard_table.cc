@@ -92,6 +92,14 @@ ReplicaSet ShardTable::GetReplicaSet(const Shard& shard, HostId host) const {
   return found == replicas.end() ? 0 : 1 << (found - replicas.begin());
 }
 
+bool ShardTable::HasHealthyAlternative(const Shard& shard) const {
+  const ReplicaSet excluded = shard.failed_replicas | shard.rejecting_replicas;
+  return std::ranges::any_of(replicas_[shard.index], [&](HostId host) {
+    return host != shard.host && (GetReplicaSet(shard, host) & excluded) == 0 &&
+           !selector_.IsOutlier(service_, host);
+  });
+}
+
 Shard* ShardTable::FindUnfinished(uint64_t index, HostId host) {
   if (index >= shards_.size()) return nullptr;
   Shard& shard = shards_[index];

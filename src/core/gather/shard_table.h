@@ -36,6 +36,12 @@ struct Shard {
     return receiver && receiver->GetTransfer().GetSender() == host;
   }
 
+  // When the response of `host` is due if the call takes `call_time` there. It includes the waits
+  // that the lead's plans chose, and retries do not move it. Requires a state after kUngranted.
+  [[nodiscard]] Time GetDueTime(Duration call_time) const {
+    return std::max(delivery_time + call_time, grant_time);
+  }
+
   uint16_t index = 0;
   uint16_t group_index = 0;    // The first shard of the frame that carried the first grant.
   HostId host = kUnknownHost;  // The replica that gets the next request, or sends the reply.
@@ -56,6 +62,9 @@ struct Shard {
   uint8_t timeout_count = 0;      // Since `host` was chosen or last responded; saturates.
   uint8_t mixed_reply_count = 0;  // Replies that were requested again after a checksum error.
   Time start_time;                // When `host` was sent the body.
+  Time delivery_time;             // The same, plus the time that the upload of the body takes.
+  Time grant_time;                // When the port planned to receive the first grant's bytes.
+  Duration lateness{};            // Of the announcement, after GetDueTime.
   Time progress_time;             // Of the last new bytes or CallProgressFrame.
   Time silence_time;              // When `host` was sent the first retry that it has not answered.
   Time wait_time;                 // When the wait for a response, or for more bytes, began.
@@ -109,6 +118,12 @@ class ShardTable {
   [[nodiscard]] bool HasReplicaOutside(const Shard& shard, ReplicaSet excluded) const {
     return std::cmp_less(std::popcount(excluded), replicas_[shard.index].size());
   }
+  // Whether the shard's host, or the service on it, is an outlier or silent.
+  [[nodiscard]] bool IsOnOutlier(const Shard& shard) const {
+    return selector_.IsOutlier(service_, shard.host);
+  }
+  // Whether another replica is no outlier, and has neither failed nor rejected the call.
+  [[nodiscard]] bool HasHealthyAlternative(const Shard& shard) const;
 
  private:
   const ServiceKey service_;
