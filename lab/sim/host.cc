@@ -2,6 +2,7 @@
 
 #include "base/share.h"
 #include "sim/timing_store.h"
+#include "store/directory_id.h"
 #include "wire/frame_codec.h"
 
 namespace coflow {
@@ -26,19 +27,6 @@ void RemoveGatherProposals(SimulatedDatagram& datagram) {
   });
   CopyBytes(plaintext, datagram.buffer.data());
   datagram.size = static_cast<uint32_t>(plaintext.size());
-}
-
-constexpr const char* kDirectoryIdFile = "directory_id";
-
-// Returns the stored id, or stores and returns `new_id`. A full or failed disk stores nothing.
-DirectoryId LoadDirectoryId(FileSystem& file_system, DirectoryId new_id) {
-  const Result<FileRef> file = file_system.Open(kDirectoryIdFile, OpenMode::kCreate);
-  if (!file) return new_id;
-  DirectoryId stored_id = 0;
-  if ((*file)->Read(0, std::as_writable_bytes(std::span(&stored_id, 1)))) return stored_id;
-  const Bytes bytes = std::as_bytes(std::span(&new_id, 1));
-  std::ignore = (*file)->Write(0, {&bytes, 1}) && (*file)->Sync() && file_system.SyncDirectory();
-  return new_id;
 }
 
 // A clock's skew, as a share of the maximum, and its first reading.
@@ -228,13 +216,14 @@ Result<> SimulatedHost::Start() {
   } else if (store_kind_ == StoreKind::kDisk) {
     StoreOptions store_options = options_.store;
     store_options.seed = node_options.boot_id;
+    store_options.new_directory_id = new_directory_id;
     auto store = OpenStore(file_system_, disk_, store_options);
     if (!store) {
       disk_.Reset();
       return tl::unexpected(store.error());
     }
+    node_options.directory_id = (*store)->GetDirectoryId();
     store_ = std::move(*store);
-    node_options.directory_id = LoadDirectoryId(*file_system_, new_directory_id);
   }
   directory_id_ = node_options.directory_id;
   boot_id_ = node_options.boot_id;
@@ -247,9 +236,10 @@ Result<> SimulatedHost::Start() {
 }
 
 void SimulatedHost::RestoreDisk(const MemoryFileSystem::Snapshot& snapshot, RestoreKind kind) {
+  if (kind == RestoreKind::kFiles) return file_system_->RestoreFiles(snapshot);
   file_system_->Restore(snapshot);
   if (kind == RestoreKind::kUndeclaredBlocks) return;
-  if (!file_system_->Remove(kDirectoryIdFile) || !file_system_->SyncDirectory()) std::abort();
+  if (!file_system_->Remove(kDirectoryIdFileName) || !file_system_->SyncDirectory()) std::abort();
 }
 
 void SimulatedHost::SetMembership(std::shared_ptr<const Membership> membership) {

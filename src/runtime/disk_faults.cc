@@ -64,6 +64,9 @@ class FaultyFileSystem final : public FileSystem {
   }
   Result<> Remove(const std::string& name) override { return file_system_->Remove(name); }
   Result<> SyncDirectory() override { return file_system_->SyncDirectory(); }
+  Result<InodeIdentity> GetInodeIdentity(const std::string& name) override {
+    return file_system_->GetInodeIdentity(name);
+  }
   bool SyncAllFiles() override { return file_system_->SyncAllFiles(); }
   Result<> CheckSegments() override { return file_system_->CheckSegments(); }
   Result<> VerifyModifiedSegments(const SegmentVerifier& verifier) override {

@@ -9,6 +9,7 @@
 #include "config/key_file.h"
 #include "runtime/log.h"
 #include "runtime/process.h"
+#include "store/directory_id.h"
 
 namespace coflow {
 namespace {
@@ -105,17 +106,26 @@ Result<> NodeRuntime::OpenStorage() {
   // Clients learn the boot id, and must not be able to predict the log's checksums.
   const auto seed = GenerateBootId();
   if (!seed) return tl::unexpected(seed.error());
+  const auto new_directory_id = GenerateBootId();
+  if (!new_directory_id) return tl::unexpected(new_directory_id.error());
   auto store = OpenStore(
       *file_system, *executor_,
       {.max_segment_bytes = ChooseSegmentSize(options_.data_directory),
        .recovery_thread_count = kRecoveryThreadCount,
        .seed = *seed,
+       .new_directory_id = *new_directory_id,
        .host_id = host_.id,
        .check_record = std::bind_front(CheckRecordHost, options_.data_directory, host_.id)});
   if (!store) return tl::unexpected(store.error());
   store_ = std::move(*store);
   if (const auto warning = store_->GetRecoveryWarning())
     LogEvent(spdlog::level::warn, "store", *warning);
+  if (store_->GetLogOrigin().directory == DirectoryOrigin::kReplaced) {
+    LogEvent(spdlog::level::warn, "directory_replaced",
+             fmt::format("data directory {} has been copied or restored, or its {} is missing. It "
+                         "has the new id {:016x}, and catches up with the other hosts",
+                         options_.data_directory, kDirectoryIdFileName, store_->GetDirectoryId()));
+  }
   RecordDirectoryOwner(*file_system_, host_, *keyring);
   return {};
 }
@@ -141,6 +151,7 @@ Result<> NodeRuntime::OpenNetwork() {
   auto node_options = BuildNodeOptions(config_, host_.id);
   if (!node_options) return tl::unexpected(node_options.error());
   node_options->boot_id = boot_id_;
+  if (store_) node_options->directory_id = store_->GetDirectoryId();
   node_options->clock_id = ComputeClockId(boot_id_);
   node_options->start_unix_seconds =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
@@ -315,21 +326,38 @@ Result<> NodeRuntime::ShutDown(int abort_descriptor) {
   }
 
   if (options_.data_directory.empty()) return {};
-  std::array descriptors{pollfd{abort_descriptor, POLLIN}, pollfd{tasks_.GetDescriptor(), POLLIN}};
   const LogSequence sequence = store_->GetAppendedSequence();
-  const Time deadline = Clock::now() + kShutdownTimeout;
-  while (store_->GetDurableSequence() < sequence) {
-    if (Clock::now() >= deadline || descriptors[0].revents != 0) {
-      const auto cause = store_->GetWriteError();
-      return MakeError(ErrorCode::kDataLoss, "stopped with {} bytes of the log unsynced: {}",
-                       store_->GetUnsyncedBytes(),
-                       cause ? cause->message : "timeout or second signal");
-    }
+  if (!WaitForStore([&] { return store_->GetDurableSequence() >= sequence; }, kShutdownTimeout,
+                    abort_descriptor)) {
+    const auto cause = store_->GetWriteError();
+    return MakeError(ErrorCode::kDataLoss, "stopped with {} bytes of the log unsynced: {}",
+                     store_->GetUnsyncedBytes(),
+                     cause ? cause->message : "timeout or second signal");
+  }
+  // Only `coflow adopt` needs the record, so its failure is not that of the stop.
+  const auto recorded = std::make_shared<std::optional<Result<>>>();
+  store_->RecordCleanStop([recorded](Result<> result) { *recorded = std::move(result); });
+  WaitForStore([&] { return recorded->has_value(); }, kStalledJobTimeout, abort_descriptor);
+  const Result<> result =
+      recorded->value_or(MakeError(ErrorCode::kUnavailable, "timeout or second signal"));
+  if (!result) {
+    LogEvent(spdlog::level::warn, "store",
+             "cannot record the clean stop, which `coflow adopt` needs: " + result.error().message);
+  }
+  return {};
+}
+
+bool NodeRuntime::WaitForStore(const std::function<bool()>& is_done, Duration timeout,
+                               int abort_descriptor) {
+  std::array descriptors{pollfd{abort_descriptor, POLLIN}, pollfd{tasks_.GetDescriptor(), POLLIN}};
+  const Time deadline = Clock::now() + timeout;
+  while (!is_done()) {
+    if (Clock::now() >= deadline || descriptors[0].revents != 0) return false;
     poll(descriptors.data(), descriptors.size(), kShutdownPollMilliseconds);
     ipc::ClearEvent(tasks_.GetDescriptor());
     executor_->RunCompletions();
   }
-  return {};
+  return true;
 }
 
 bool NodeRuntime::ShouldDefer(const GatherRequest& gather) {

@@ -140,6 +140,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Time CheckDisk();
   // The same.
   Time AdvanceStopPhase();
+  // Runs the store's completions until `is_done`. Returns false after `timeout`, or once
+  // `abort_descriptor` is readable.
+  bool WaitForStore(const std::function<bool()>& is_done, Duration timeout, int abort_descriptor);
   // Whether a stop leaves the gather to the next incarnation.
   bool ShouldDefer(const GatherRequest& gather);
   // Whether `request` is a Read or a Release that only the next incarnation should answer.

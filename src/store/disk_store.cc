@@ -5,6 +5,7 @@
 
 #include "store/blob_file.h"
 #include "store/blob_store.h"
+#include "store/directory_id.h"
 #include "store/log.h"
 #include "store/try.h"
 
@@ -14,7 +15,8 @@ namespace {
 class LogAndBlobStore final : public DiskStore {
  public:
   LogAndBlobStore(const std::shared_ptr<FileSystem>& file_system, Executor& executor,
-                  const StoreOptions& options, RecoveredLog recovered, BlobStore blobs)
+                  const StoreOptions& options, RecoveredLog recovered, BlobStore blobs,
+                  const std::optional<DirectoryIdRecord>& recorded_id)
       : executor_(executor),
         write_timeout_(options.write_timeout),
         recovery_warning_(recovered.warning),
@@ -32,8 +34,16 @@ class LogAndBlobStore final : public DiskStore {
               return SpaceMonitor::Usage{metrics.live_log_bytes + metrics.blob_disk_bytes,
                                          log_.GetUnsyncedBytes()};
             },
-            [this] { blobs_.ResumeWrites(); }) {
+            [this] { blobs_.ResumeWrites(); }),
+        id_writer_(file_system, executor, [this] {
+          return DirectoryIdWriter::LogState{log_.GetDurablePosition(),
+                                             log_.GetUnsyncedBytes() > 0};
+        }) {
     blobs_.SetSpaceMonitor(space_monitor_);
+    const uint64_t new_id = options.new_directory_id != 0
+                                ? options.new_directory_id
+                                : ComputeChecksum(std::as_bytes(std::span(&options.seed, 1))) | 1;
+    log_origin_.directory = id_writer_.Start(recorded_id, new_id, log_origin_);
   }
 
   void Replay(const RecordVisitor& visitor) override {
@@ -47,13 +57,21 @@ class LogAndBlobStore final : public DiskStore {
 
   [[nodiscard]] LogSequence GetReplaySequence() const override { return replay_sequence_; }
   [[nodiscard]] LogOrigin GetLogOrigin() const override { return log_origin_; }
+  [[nodiscard]] uint64_t GetDirectoryId() const override { return id_writer_.GetId(); }
+  void RecordCleanStop(std::function<void(Result<>)> on_done) override {
+    id_writer_.RecordCleanStop(std::move(on_done));
+  }
 
   PayloadRef Append(Group group, Bytes record, PayloadRef payload) override {
     payload = log_.Append(group, record, std::move(payload));
     space_monitor_.NoteWrite(record.size() + (payload ? payload->GetSize() : 0));
+    id_writer_.NoteLogChange();
     return payload;
   }
-  void Drop(Group group) override { blobs_.BeginDrop(group, log_.Drop(group)); }
+  void Drop(Group group) override {
+    blobs_.BeginDrop(group, log_.Drop(group));
+    id_writer_.NoteLogChange();
+  }
   void MarkReplaced(Group group, LogSequence sequence) override {
     log_.MarkReplaced(group, sequence);
   }
@@ -145,6 +163,7 @@ class LogAndBlobStore final : public DiskStore {
   BlobStore blobs_;
   Log log_;
   SpaceMonitor space_monitor_;
+  DirectoryIdWriter id_writer_;
   LogSequence replay_sequence_ = 0;
 };
 
@@ -192,13 +211,15 @@ Result<std::unique_ptr<DiskStore>> OpenStore(const std::shared_ptr<FileSystem>& 
   COFLOW_STORE_TRY(ValidateOptions(options));
   const Result<std::vector<FileInfo>> files = file_system->ListFiles();
   COFLOW_STORE_TRY(files);
+  const Result<std::optional<DirectoryIdRecord>> recorded_id = LoadDirectoryId(*file_system);
+  COFLOW_STORE_TRY(recorded_id);
   Result<RecoveredLog> log = RecoverLog(file_system, *files, options);
   COFLOW_STORE_TRY(log);
   COFLOW_STORE_TRY(SyncExistingFiles(*file_system, *files));
   BlobStore blobs(file_system, executor, options.flush_delay);
   blobs.RecoverBlobs(*files, [&](Group group) { return log->index.HasGroup(group); });
   return std::make_unique<LogAndBlobStore>(file_system, executor, options, std::move(*log),
-                                           std::move(blobs));
+                                           std::move(blobs), *recorded_id);
 }
 
 }  // namespace coflow

@@ -27,6 +27,8 @@ struct StoreOptions {
   // Random at each start (the boot id will do). It seeds the checksums of new segments, so that
   // stale or user-supplied bytes never parse as log frames.
   uint64_t seed = 0;
+  // The directory's id if it needs a new one. Random; 0 derives it from `seed`, which it reveals.
+  uint64_t new_directory_id = 0;
   HostId host_id = 0;  // Segments record it, and those of another host are refused.
   // If set, it can refuse the log because of a live record, before the recovery modifies anything.
   std::function<Result<>(Bytes record)> check_record;
@@ -53,6 +55,11 @@ struct StoreMetrics {
 // destroyed first.
 class DiskStore : public Store {
  public:
+  // Never 0; see store/directory_id.h.
+  [[nodiscard]] virtual uint64_t GetDirectoryId() const = 0;
+  // Records in the background that the directory is complete, which AdoptDirectory requires. Call
+  // it when everything is durable, and append nothing afterwards.
+  virtual void RecordCleanStop(std::function<void(Result<>)> on_done) = 0;
   [[nodiscard]] virtual StoreMetrics GetMetrics() const = 0;
   // How long the oldest current write has been running. For the log, it is rounded down to a
   // multiple of `flush_delay`.

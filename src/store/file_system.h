@@ -58,6 +58,13 @@ struct FileInfo {
   uint64_t size = 0;
 };
 
+// What no copy of a file preserves, but a rename and a change of its owner do. A field is 0 if the
+// file system does not keep it.
+struct InodeIdentity {
+  uint64_t number = 0;
+  uint64_t birth_time_ns = 0;
+};
+
 using SegmentVerifier = std::function<Result<>(uint64_t segment_index)>;
 
 class FileSystem {
@@ -71,6 +78,8 @@ class FileSystem {
   // Succeeds if the file is missing.
   virtual Result<> Remove(const std::string& name) = 0;
   virtual Result<> SyncDirectory() = 0;
+  // The name "." is the directory itself.
+  virtual Result<InodeIdentity> GetInodeIdentity(const std::string& name) = 0;
   // Makes every file durable in one call. Returns false if that is not supported, or has failed.
   virtual bool SyncAllFiles() { return false; }
   // Fails with kDataLoss if another process has removed, replaced or truncated a log segment.

@@ -314,6 +314,7 @@ void Log::FinishWrite(const WriteTask& task) {
 void Log::CommitUnsynced() {
   Segment& segment = GetActiveSegment();
   segment.end = write_offset_;
+  durable_position_ = {active_.index, write_offset_, active_.salt};
   if (const auto offset = unsynced_.last_frame_offset)
     last_synced_frame_ = FrameLocation{active_, *offset};
   std::ranges::copy(unsynced_.relocated_drops, std::back_inserter(segment.drops));

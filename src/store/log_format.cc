@@ -17,7 +17,7 @@ namespace {
 
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'f', 'l', 'o', 'w', 'l', 'g'};
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = 6;
 constexpr uint32_t kFirstVersionWithHost = 5;
 constexpr uint64_t kIoStepBytes = uint64_t{1} << 20;
 

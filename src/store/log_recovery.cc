@@ -149,6 +149,9 @@ class Recovery {
       COFLOW_STORE_TRY(CheckTail(*segment, scan->end));
       if (scan->end == kSegmentHeaderBytes && index > kFirstSegmentIndex) continue;
       log_.active_segment = *segment;
+      const Result<uint32_t> version = ReadFormatVersion(*segment->file);
+      COFLOW_STORE_TRY(version);
+      log_.origin.active_format_version = *version;
       return scan;
     }
   }

@@ -23,6 +23,7 @@ using PageMap = std::map<uint64_t, std::shared_ptr<Page>>;
 constexpr Page kZeroPage{};
 
 struct Inode {
+  uint64_t serial_number = 0;  // In the order of creation.
   uint64_t size = 0;
   uint64_t synced_size = 0;
   PageMap pages;
@@ -114,6 +115,8 @@ struct MemoryFileSystem::Disk {
   Directory files;
   Directory synced_files;
   std::vector<DirectoryChange> unsynced_changes;
+  uint64_t directory_serial_number = 1;
+  uint64_t last_serial_number = 1;
   uint64_t capacity = kUnlimited;
   uint64_t remaining_operations = kUnlimited;
   bool should_fail_sync = false;
@@ -140,6 +143,8 @@ struct MemoryFileSystem::Disk {
   }
 
   void CopyContents(const Disk& source) {
+    directory_serial_number = source.directory_serial_number;
+    last_serial_number = std::max(last_serial_number, source.last_serial_number);
     files = source.files;
     synced_files = source.synced_files;
     unsynced_changes = source.unsynced_changes;
@@ -152,6 +157,15 @@ struct MemoryFileSystem::Disk {
     for (auto& [name, inode] : files) replace_with_copy(inode);
     for (auto& [name, inode] : synced_files) replace_with_copy(inode);
     for (DirectoryChange& change : unsynced_changes) replace_with_copy(change.inode);
+  }
+
+  void RenumberInodes() {
+    directory_serial_number = ++last_serial_number;
+    for (Directory* directory : {&files, &synced_files}) {
+      for (auto& [name, inode] : *directory) inode->serial_number = ++last_serial_number;
+    }
+    for (DirectoryChange& change : unsynced_changes)
+      change.inode->serial_number = ++last_serial_number;
   }
 };
 
@@ -229,7 +243,7 @@ Result<FileRef> MemoryFileSystem::Open(const std::string& name, OpenMode mode) {
   if (!disk_->files.contains(name)) {
     if (mode != OpenMode::kCreate) return MakeError(ErrorCode::kNotFound, "{} is missing", name);
     COFLOW_STORE_TRY(disk_->StartOperation(name));
-    disk_->files[name] = std::make_shared<Inode>();
+    disk_->files[name] = std::make_shared<Inode>(Inode{++disk_->last_serial_number});
     disk_->unsynced_changes.push_back({disk_->files[name], name});
   }
   return std::make_shared<MemoryFile>(disk_, disk_->files[name], name);
@@ -267,6 +281,19 @@ Result<> MemoryFileSystem::SyncDirectory() {
   return {};
 }
 
+// As on ext4, inode numbers repeat, and only the birth time tells their files apart.
+Result<InodeIdentity> MemoryFileSystem::GetInodeIdentity(const std::string& name) {
+  constexpr uint64_t kInodeNumberCount = 2;
+  COFLOW_STORE_TRY(disk_->CheckInode(name));
+  uint64_t serial_number = disk_->directory_serial_number;
+  if (name != ".") {
+    const auto found = disk_->files.find(name);
+    if (found == disk_->files.end()) return MakeError(ErrorCode::kNotFound, "{} is missing", name);
+    serial_number = found->second->serial_number;
+  }
+  return InodeIdentity{1 + serial_number % kInodeNumberCount, serial_number};
+}
+
 void MemoryFileSystem::LosePower(uint64_t seed) {
   std::mt19937_64 random(seed);
   for (const DirectoryChange& change : std::exchange(disk_->unsynced_changes, {})) {
@@ -285,7 +312,23 @@ MemoryFileSystem::Snapshot MemoryFileSystem::TakeSnapshot() const {
 
 void MemoryFileSystem::Restore(const Snapshot& snapshot) { disk_->CopyContents(*snapshot); }
 
-void MemoryFileSystem::Wipe() { disk_->CopyContents({}); }
+void MemoryFileSystem::RestoreFiles(const Snapshot& snapshot) {
+  disk_->CopyContents(*snapshot);
+  disk_->RenumberInodes();
+}
+
+void MemoryFileSystem::OverwriteFiles(const Snapshot& snapshot) {
+  const Directory overwritten_files = disk_->files;
+  const uint64_t directory_serial_number = disk_->directory_serial_number;
+  RestoreFiles(snapshot);
+  disk_->directory_serial_number = directory_serial_number;
+  for (const auto& [name, inode] : overwritten_files) {
+    if (const auto found = disk_->files.find(name); found != disk_->files.end())
+      found->second->serial_number = inode->serial_number;
+  }
+}
+
+void MemoryFileSystem::Wipe() { RestoreFiles(std::make_shared<Disk>()); }
 
 void MemoryFileSystem::DamageInode(const std::string& name) { disk_->damaged_names.insert(name); }
 

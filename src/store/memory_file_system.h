@@ -21,16 +21,22 @@ class MemoryFileSystem final : public FileSystem {
   Result<> Rename(const std::string& from, const std::string& to) override;
   Result<> Remove(const std::string& name) override;
   Result<> SyncDirectory() override;
+  Result<InodeIdentity> GetInodeIdentity(const std::string& name) override;
   [[nodiscard]] uint64_t GetAvailableBytes() const override;
   [[nodiscard]] std::string GetPath(const std::string& name) const override { return name; }
 
-  // Destroy the store and discard its jobs before LosePower, Restore and Wipe.
+  // Destroy the store and discard its jobs before LosePower, any restore and Wipe.
 
   // Keeps or loses each unsynced 512-byte sector, file size and directory change, by `seed`.
   void LosePower(uint64_t seed);
   // The current contents, including which of them are unsynced. Pages are shared, so it is cheap.
   [[nodiscard]] Snapshot TakeSnapshot() const;
+  // At block level: the inodes are those of the snapshot.
   void Restore(const Snapshot& snapshot);
+  // Like `rm -r` and `cp -a`: the directory and its files get new inodes.
+  void RestoreFiles(const Snapshot& snapshot);
+  // Like `rsync --inplace --delete`: only the names that do not exist now get new inodes.
+  void OverwriteFiles(const Snapshot& snapshot);
   void Wipe();
 
   // Writes that would grow the sum of the file sizes above `bytes` fail with kResourceExhausted.

@@ -223,6 +223,15 @@ void SyncAncestors(std::filesystem::path path) {
   }
 }
 
+// Others, such as FUSE, FAT, SMB and overlayfs, can number their inodes anew at each mount.
+bool HasPersistentInodeNumbers(const struct statfs& file_system) {
+  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+  constexpr std::array<uint32_t, 7> kTypes{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                           F2FS_SUPER_MAGIC, TMPFS_MAGIC,     NFS_SUPER_MAGIC,
+                                           kZfsMagic};
+  return std::ranges::count(kTypes, static_cast<uint32_t>(file_system.f_type)) > 0;
+}
+
 // Names are resolved in the locked directory, never in another one that has taken over its path.
 class PosixFileSystem final : public FileSystem {
  public:
@@ -289,6 +298,26 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> SyncDirectory() override { return SyncMetadata(directory_, path_); }
+
+  // statx(2) may put a dummy value in a field that `stx_mask` lacks.
+  Result<InodeIdentity> GetInodeIdentity(const std::string& name) override {
+    const std::string path = GetPath(name);
+    struct statfs file_system {};
+    struct statx status {};
+    if (fstatfs(GetDirectoryDescriptor(), &file_system) != 0 ||
+        statx(GetDirectoryDescriptor(), name.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME,
+              &status) != 0) {
+      return MakeSystemError("stat", path);
+    }
+    InodeIdentity identity;
+    if ((status.stx_mask & STATX_INO) != 0 && HasPersistentInodeNumbers(file_system))
+      identity.number = status.stx_ino;
+    if ((status.stx_mask & STATX_BTIME) != 0) {
+      identity.birth_time_ns = static_cast<uint64_t>(status.stx_btime.tv_sec) * std::nano::den +
+                               status.stx_btime.tv_nsec;
+    }
+    return identity;
+  }
 
   // On FUSE, syncfs does not reach the server.
   bool SyncAllFiles() override {

@@ -24,10 +24,20 @@ struct Group {
   auto operator<=>(const Group&) const = default;
 };
 
+// Where the directory's id comes from. Only the start that takes a new id reports why.
+enum class DirectoryOrigin : uint8_t {
+  kCreated,   // There was no log.
+  kKept,      // The last incarnation had the same id.
+  kUpgraded,  // The log is of a format that has no id.
+  kReplaced,  // The log has been copied or restored, or its id has been deleted.
+};
+
 // What the start found in the log's segments, whether or not their records were still live.
 struct LogOrigin {
   uint32_t min_format_version = UINT32_MAX;  // Before the start raised that of the active segment.
   std::bitset<256> group_kinds;
+  uint32_t active_format_version = 0;  // The same; 0 if there was no log.
+  DirectoryOrigin directory = DirectoryOrigin::kCreated;
 };
 
 struct BlobState {

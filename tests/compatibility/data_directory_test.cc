@@ -23,7 +23,7 @@ struct Release {
   }
 };
 constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}, Release{"0.3.0", 10},
-                               Release{"0.4.0", 7}, Release{"0.5.0", 7}, Release{"0.6.0", 7}};
+                               Release{"0.4.0", 7}, Release{"0.5.0", 7},  Release{"0.6.0", 6}};
 
 void PrintTo(const Release& release, std::ostream* stream) { *stream << release.version; }
 

@@ -19,6 +19,9 @@ class BlockingFileSystem final : public FileSystem {
   }
   Result<> Remove(const std::string& name) override { return files_.Remove(name); }
   Result<> SyncDirectory() override { return files_.SyncDirectory(); }
+  Result<InodeIdentity> GetInodeIdentity(const std::string& name) override {
+    return files_.GetInodeIdentity(name);
+  }
   [[nodiscard]] std::string GetPath(const std::string& name) const override { return name; }
 
   std::function<void(const std::string&)> on_open;

@@ -76,7 +76,7 @@ TEST_F(DiskFailureTest, BlobsWithoutALogAreKeptAndRefuseTheStart) {
   writer = nullptr;
   ASSERT_TRUE(disk->Remove(FormatSegmentName(1)));
   EXPECT_THAT(Restart(), testing::HasSubstr("every segment is missing"));
-  EXPECT_EQ(disk->GetUsedBytes(), 4);
+  EXPECT_EQ(disk->GetUsedBytes(), 4 + GetIdFileSize());
 }
 
 TEST_F(DiskFailureTest, PayloadInADeletedSegmentIsDataLoss) {

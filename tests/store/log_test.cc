@@ -209,7 +209,7 @@ TEST_F(LogTest, DiskUseLevelsOffAndShrinksAroundLiveRecords) {
   }
   ASSERT_TRUE(executor.RunUntilIdle());
   EXPECT_LT(disk->GetUsedBytes(), 2 << 20);
-  EXPECT_EQ(store->GetMetrics().log_disk_bytes, disk->GetUsedBytes());
+  EXPECT_EQ(store->GetMetrics().log_disk_bytes + GetIdFileSize(), disk->GetUsedBytes());
   EXPECT_GT(store->GetMetrics().relocated_bytes, 0);
   EXPECT_TRUE(ReadText(*dropped) == payload);
   EXPECT_EQ(RecoverFromPowerLoss(), (Contents{{1, tombstones}}));

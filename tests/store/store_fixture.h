@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "store/directory_id.h"
 #include "store/disk_store.h"
 #include "store/manual_executor.h"
 #include "store/memory_file_system.h"
@@ -66,6 +67,10 @@ class StoreTest : public testing::Test {
 
   PayloadRef Append(uint64_t key, const std::string& record, const std::string& payload = "") {
     return store->Append({key}, AsBytes(record), payload.empty() ? nullptr : MakePayload(payload));
+  }
+
+  [[nodiscard]] uint64_t GetIdFileSize() const {
+    return disk->Open(kDirectoryIdFileName, OpenMode::kRead).value()->GetSize().value();
   }
 
   // Returns whether everything is durable.

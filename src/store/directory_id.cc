@@ -1,0 +1,222 @@
+#include "store/directory_id.h"
+
+#include <algorithm>
+#include <array>
+#include <sstream>
+
+#include "store/try.h"
+
+namespace coflow {
+namespace {
+
+constexpr const char* kTemporaryIdFileName = "directory_id-new";
+// The file has a fixed size within one sector, so a power loss cannot tear an overwrite.
+constexpr uint64_t kMaxIdFileBytes = 512;
+constexpr uint32_t kFirstVersionWithId = 6;
+
+struct IdFile {
+  DirectoryIdRecord record;
+  InodeIdentity file;
+  // A copy by hard links preserves the file's inode, but not this one.
+  InodeIdentity directory;
+};
+
+std::string FormatIdFile(const IdFile& contents) {
+  const auto& [id, position, is_stopped] = contents.record;
+  const std::string text = fmt::format(
+      "coflow-directory 1\nid {:016x}\nfile {:016x} {:016x}\ndirectory {:016x} {:016x}\n"
+      "log {:016x} {:016x} {:016x}\nstopped {:d}\n",
+      id, contents.file.number, contents.file.birth_time_ns, contents.directory.number,
+      contents.directory.birth_time_ns, position.segment_index, position.offset, position.salt,
+      is_stopped);
+  return fmt::format("{}checksum {:016x}\n", text, ComputeChecksum(std::as_bytes(std::span(text))));
+}
+
+std::optional<IdFile> ParseIdFile(const std::string& text) {
+  IdFile contents;
+  auto& [id, position, is_stopped] = contents.record;
+  std::istringstream input(text);
+  std::string keyword;  // The comparison below verifies the keywords, the version and the checksum.
+  input >> std::hex >> keyword >> keyword >> keyword >> id >> keyword >> contents.file.number >>
+      contents.file.birth_time_ns >> keyword >> contents.directory.number >>
+      contents.directory.birth_time_ns >> keyword >> position.segment_index >> position.offset >>
+      position.salt >> keyword >> is_stopped;
+  if (id == 0 || FormatIdFile(contents) != text) return std::nullopt;
+  return contents;
+}
+
+// None if the file is missing or corrupt.
+Result<std::optional<IdFile>> ReadIdFile(FileSystem& file_system) {
+  const Result<FileRef> file = file_system.Open(kDirectoryIdFileName, OpenMode::kRead);
+  if (!file && file.error().code == ErrorCode::kNotFound) return std::nullopt;
+  COFLOW_STORE_TRY(file);
+  const Result<uint64_t> size = (*file)->GetSize();
+  COFLOW_STORE_TRY(size);
+  std::string text(std::min(*size, kMaxIdFileBytes), '\0');
+  COFLOW_STORE_TRY((*file)->Read(0, std::as_writable_bytes(std::span(text))));
+  return ParseIdFile(text);
+}
+
+// `record` with the current inodes of the file `name` and of the directory.
+Result<IdFile> BuildIdFile(FileSystem& file_system, const std::string& name,
+                           const DirectoryIdRecord& record) {
+  const Result<InodeIdentity> file = file_system.GetInodeIdentity(name);
+  COFLOW_STORE_TRY(file);
+  return file_system.GetInodeIdentity(".").map([&](const InodeIdentity& directory) {
+    return IdFile{record, *file, directory};
+  });
+}
+
+Result<> WriteIdFile(FileSystem& file_system, const std::string& name, OpenMode mode,
+                     const DirectoryIdRecord& record) {
+  const Result<FileRef> file = file_system.Open(name, mode);
+  COFLOW_STORE_TRY(file);
+  const Result<std::string> text = BuildIdFile(file_system, name, record).map(FormatIdFile);
+  COFLOW_STORE_TRY(text);
+  COFLOW_STORE_TRY((*file)->Write(0, std::array{std::as_bytes(std::span(*text))}));
+  COFLOW_STORE_TRY((*file)->Truncate(text->size()));
+  return (*file)->Sync();
+}
+
+// Needs no free space, and keeps the file's owner.
+Result<> OverwriteIdFile(FileSystem& file_system, const DirectoryIdRecord& record) {
+  return WriteIdFile(file_system, kDirectoryIdFileName, OpenMode::kReadWrite, record);
+}
+
+// A crash leaves the old file or the new one, and each names its own inode.
+Result<> ReplaceIdFile(FileSystem& file_system, const DirectoryIdRecord& record) {
+  COFLOW_STORE_TRY(file_system.Remove(kTemporaryIdFileName));
+  COFLOW_STORE_TRY(WriteIdFile(file_system, kTemporaryIdFileName, OpenMode::kCreate, record));
+  COFLOW_STORE_TRY(file_system.Rename(kTemporaryIdFileName, kDirectoryIdFileName));
+  return file_system.SyncDirectory();
+}
+
+struct SaveResult {
+  Result<> saved;
+  bool is_replaced = false;
+};
+
+SaveResult SaveIdFile(FileSystem& file_system, const DirectoryIdRecord& record) {
+  if (ReplaceIdFile(file_system, record)) return {{}, true};
+  std::ignore = file_system.Remove(kTemporaryIdFileName);
+  return {OverwriteIdFile(file_system, record), false};
+}
+
+// A newer kernel can report a birth time that the earlier one did not.
+bool IsSameInode(const InodeIdentity& recorded, const InodeIdentity& current) {
+  return recorded.number == current.number &&
+         (recorded.birth_time_ns == current.birth_time_ns ||
+          (recorded.birth_time_ns == 0 && recorded.number != 0));
+}
+
+bool HasReached(const LogPosition& position, const LogPosition& recorded) {
+  if (position.segment_index != recorded.segment_index)
+    return position.segment_index > recorded.segment_index;
+  return position.salt == recorded.salt && position.offset >= recorded.offset;
+}
+
+}  // namespace
+
+Result<std::optional<DirectoryIdRecord>> LoadDirectoryId(FileSystem& file_system) {
+  const Result<std::optional<IdFile>> loaded = ReadIdFile(file_system);
+  if (!loaded) {
+    return MakeError(loaded.error().code,
+                     "{}. If the file is lost, delete it: the data directory then gets a new id",
+                     loaded.error().message);
+  }
+  const std::optional<IdFile>& recorded = *loaded;
+  if (!recorded) return std::nullopt;
+  const Result<IdFile> current = BuildIdFile(file_system, kDirectoryIdFileName, recorded->record);
+  COFLOW_STORE_TRY(current);
+  if (!IsSameInode(recorded->file, current->file) ||
+      !IsSameInode(recorded->directory, current->directory)) {
+    return std::nullopt;
+  }
+  return recorded->record;
+}
+
+Result<uint64_t> AdoptDirectory(FileSystem& file_system) {
+  const Result<std::optional<IdFile>> loaded = ReadIdFile(file_system);
+  COFLOW_STORE_TRY(loaded);
+  const std::optional<IdFile>& recorded = *loaded;
+  if (!recorded) {
+    return MakeError(ErrorCode::kNotFound,
+                     "{} is missing or corrupt, so there is no id to keep. Start the daemon: the "
+                     "data directory gets a new id and catches up",
+                     file_system.GetPath(kDirectoryIdFileName));
+  }
+  if (!recorded->record.is_stopped) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "data directory {} was copied while its daemon ran or after a crash, so it may "
+        "lack acknowledged writes. Copy the original again after a clean stop, or "
+        "start the daemon: the data directory gets a new id and catches up",
+        file_system.GetPath(""));
+  }
+  COFLOW_STORE_TRY(OverwriteIdFile(file_system, recorded->record));
+  return recorded->record.id;
+}
+
+DirectoryOrigin DirectoryIdWriter::Start(const std::optional<DirectoryIdRecord>& recorded,
+                                         uint64_t new_id, const LogOrigin& log_origin) {
+  const LogPosition position = get_log_state_().durable_position;
+  DirectoryOrigin origin = DirectoryOrigin::kReplaced;
+  if (log_origin.active_format_version == 0) {
+    origin = DirectoryOrigin::kCreated;
+  } else if (log_origin.active_format_version < kFirstVersionWithId) {
+    origin = DirectoryOrigin::kUpgraded;
+  } else if (recorded && HasReached(position, recorded->position)) {
+    origin = DirectoryOrigin::kKept;
+  }
+  const bool is_kept = recorded && origin == DirectoryOrigin::kKept;
+  record_ = {is_kept ? recorded->id : new_id, position};
+  const SaveResult result = SaveIdFile(*file_system_, record_);
+  // The old id would be valid again once the log has grown to its position.
+  if (!result.saved && !is_kept) {
+    std::ignore = file_system_->Remove(kDirectoryIdFileName).and_then([this] {
+      return file_system_->SyncDirectory();
+    });
+  }
+  has_failed_ = !result.is_replaced;
+  if (has_failed_) ScheduleRewrite();
+  return origin;
+}
+
+void DirectoryIdWriter::RecordCleanStop(std::function<void(Result<>)> on_done) {
+  record_.is_stopped = true;
+  SubmitWrite(std::move(on_done));
+}
+
+// The first change after a pause starts a rewrite at once, so a backup from that pause is exposed
+// by about the time at which the change is durable.
+void DirectoryIdWriter::StartRewrite() {
+  is_rewriting_ = true;
+  SubmitWrite([this](const Result<>& /*saved*/) { ScheduleRewrite(); });
+}
+
+void DirectoryIdWriter::ScheduleRewrite() {
+  is_rewriting_ = true;
+  executor_.StartTimer(kRewriteInterval, [this] {
+    is_rewriting_ = false;
+    const LogState log = get_log_state_();
+    if (has_failed_ || log.has_unsynced_changes || log.durable_position != record_.position)
+      NoteLogChange();
+  });
+}
+
+// The blob lane, because no commit may wait for these syncs.
+void DirectoryIdWriter::SubmitWrite(std::function<void(Result<>)> on_done) {
+  record_.position = get_log_state_().durable_position;
+  const auto result = std::make_shared<SaveResult>();
+  executor_.Submit(IoLane::kBlob, {.work = [file_system = file_system_, record = record_,
+                                            result] { *result = SaveIdFile(*file_system, record); },
+                                   .completion =
+                                       [this, result, on_done = std::move(on_done)] {
+                                         has_failed_ = !result->is_replaced;
+                                         on_done(result->saved);
+                                       },
+                                   .byte_count = kMaxIdFileBytes,
+                                   .sync_count = 2});
+}
+
+}  // namespace coflow
