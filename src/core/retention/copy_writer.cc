@@ -225,7 +225,7 @@ void CopyWriter::AppendCopy(const CopyId& id, Job& job, PayloadRef payload) {
   batch_.ids.push_back(id);
   batch_.sync_delay =
       std::min(batch_.sync_delay, IsBulk(job.record.spec) ? kBulkCopySyncDelay : 0s);
-  const auto& [spec, receiver, attempt] = job.record;
+  const auto& [spec, receiver, attempt, generation] = job.record;
   if (FlowStorage::CanBatch(attempt)) {
     if (shared_.key != id.key || shared_.record.receiver != receiver ||
         FlowStorage::IsBatchFull(shared_.payloads.size(), shared_.size + attempt.size)) {
