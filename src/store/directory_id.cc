@@ -109,7 +109,7 @@ bool IsSameInode(const InodeIdentity& recorded, const InodeIdentity& current) {
           (recorded.birth_time_ns == 0 && recorded.number != 0));
 }
 
-bool HasReached(const LogPosition& position, const LogPosition& recorded) {
+bool HasReached(const CommitPosition& position, const CommitPosition& recorded) {
   if (position.segment_index != recorded.segment_index)
     return position.segment_index > recorded.segment_index;
   return position.salt == recorded.salt && position.offset >= recorded.offset;
@@ -159,7 +159,7 @@ Result<uint64_t> AdoptDirectory(FileSystem& file_system) {
 
 DirectoryOrigin DirectoryIdWriter::Start(const std::optional<DirectoryIdRecord>& recorded,
                                          uint64_t new_id, const LogOrigin& log_origin) {
-  const LogPosition position = get_log_state_().durable_position;
+  const CommitPosition position = get_log_state_().durable_position;
   DirectoryOrigin origin = DirectoryOrigin::kReplaced;
   if (log_origin.active_format_version == 0) {
     origin = DirectoryOrigin::kCreated;

@@ -16,7 +16,7 @@ inline constexpr const char* kDirectoryIdFileName = "directory_id";
 // The contents of the file, apart from the inodes.
 struct DirectoryIdRecord {
   uint64_t id = 0;
-  LogPosition position;  // The log was durable at least up to here.
+  CommitPosition position;  // The log was durable at least up to here.
   bool is_stopped = false;
 
   bool operator==(const DirectoryIdRecord&) const = default;
@@ -37,7 +37,7 @@ class DirectoryIdWriter {
   static constexpr Duration kRewriteInterval = std::chrono::seconds(1);
 
   struct LogState {
-    LogPosition durable_position;
+    CommitPosition durable_position;
     bool has_unsynced_changes = false;
   };
 

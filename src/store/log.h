@@ -33,7 +33,7 @@ class Log {
   [[nodiscard]] std::optional<Error> GetWriteError() const;
   [[nodiscard]] uint64_t GetUnsyncedBytes() const { return queued_bytes_ + written_bytes_; }
 
-  [[nodiscard]] LogPosition GetDurablePosition() const { return durable_position_; }
+  [[nodiscard]] CommitPosition GetDurablePosition() const { return durable_position_; }
   [[nodiscard]] const LogIndex& GetIndex() const { return index_; }
   [[nodiscard]] StoreMetrics GetMetrics() const;
   [[nodiscard]] Duration GetStallTime() const;
@@ -180,7 +180,7 @@ class Log {
   WritableSegment active_;
   uint64_t last_recovered_segment_index_ = active_.index;
   uint64_t write_offset_;
-  LogPosition durable_position_{active_.index, write_offset_, active_.salt};
+  CommitPosition durable_position_{active_.index, write_offset_, active_.salt};
   uint64_t frame_number_;
   uint64_t segment_sync_count_ = 0;
   std::optional<FrameLocation> last_synced_frame_;  // The last one that has entries.

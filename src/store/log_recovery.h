@@ -6,12 +6,12 @@
 namespace coflow {
 
 // The end of a commit. Unlike the last sequence that a recovery finds, it never decreases.
-struct LogPosition {
+struct CommitPosition {
   uint64_t segment_index = 0;
   uint64_t offset = 0;
   uint64_t salt = 0;  // Of the segment.
 
-  bool operator==(const LogPosition&) const = default;
+  bool operator==(const CommitPosition&) const = default;
 };
 
 struct RecoveredLog {
