@@ -151,7 +151,6 @@ class Checker {
 
   [[nodiscard]] bool HasLostBothCopies(const FailedRead& read, FlowId flow_id) const {
     const TraceFlow& flow = trace_.GetFlows(read.coflow)[flow_id];
-    if (flow.receiver != read.host) return false;
     const FlowKey key(read.coflow, flow_id);
     std::vector<CopyHolder> holders;
     if (const auto entry = copy_holders_.find(key); entry != copy_holders_.end())
@@ -183,7 +182,7 @@ class Checker {
   [[nodiscard]] bool HasLostRecomputableFlows(const FailedRead& read) const {
     const TraceCoflow& entry = trace_.coflows[read.coflow];
     const Interval window{read.last_complete_time.value_or(entry.start), read.time};
-    const bool needs_lead = !read.last_complete_time && !read.is_data_loss;
+    const bool needs_lead = !read.last_complete_time && read.error != ErrorCode::kDataLoss;
     return entry.is_recomputable &&
            std::ranges::any_of(
                timeline_.FindFaults(read.coflow, window), [&](const FaultRecord& fault) {
@@ -192,19 +191,44 @@ class Checker {
                });
   }
 
+  [[nodiscard]] ReadFailureCause FindFailureCause(const FailedRead& read, FlowId flow_id) const {
+    using enum ReadFailureCause;
+    const auto accepted = accepted_checksums_.find({read.coflow, flow_id});
+    const auto checksum =
+        accepted == accepted_checksums_.end() ? std::nullopt : std::optional(accepted->second);
+    const ReadFailureCause cause = options_.find_failure_cause
+                                       ? options_.find_failure_cause(read, flow_id, checksum)
+                                       : kDestroyed;
+    if (cause != kDestroyed || options_.may_destroy_flows) return cause;
+    return HasLostBothCopies(read, flow_id) ? kDestroyed : kNone;
+  }
+
   // Acknowledged data must survive unless both holders of one flow fail within the repair time.
   // Even then the read must fail with an error.
   void CheckFailedRead(const FailedRead& read) {
     if (!IsAcknowledged(read.coflow)) return;
-    if (read.is_not_found) {
+    if (read.error == ErrorCode::kNotFound) {
       return AddViolation("P1/false-release", read.coflow,
                           fmt::format("Read on host {} got not_found at {:.6f} s, but no job had "
                                       "released its flows",
-                                      read.host, ToSeconds(read.time)));
+                                      read.host, ToSeconds(read.time)),
+                          read.host);
     }
     if (!read.status && HasLostRecomputableFlows(read)) return;
-    for (FlowId id = 0; !read.status && id < trace_.coflows[read.coflow].flow_count; ++id) {
-      if (read.flow_id.value_or(id) != id || !HasLostBothCopies(read, id)) continue;
+    const std::span<const TraceFlow> flows = trace_.GetFlows(read.coflow);
+    bool is_expected = false;
+    for (FlowId id = 0; !read.status && id < flows.size(); ++id) {
+      if (read.flow_id.value_or(id) != id || flows[id].receiver != read.host) continue;
+      const ReadFailureCause cause = FindFailureCause(read, id);
+      is_expected |= cause != ReadFailureCause::kNone;
+      if (cause != ReadFailureCause::kErased) continue;
+      return AddViolation("P1/erased-data", read.coflow,
+                          fmt::format("acknowledged, but a daemon erased the last copy of flow {} "
+                                      "of host {} by {:.6f} s",
+                                      id, read.host, ToSeconds(read.time)),
+                          read.host);
+    }
+    if (is_expected) {
       ++result_.exempt_read_failure_count;
       return;
     }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "harness/random.h"
 
 namespace coflow {
 namespace {
@@ -92,7 +91,20 @@ std::vector<Fault> GenerateFaults(const Trace& trace, const FaultScheduleOptions
   return faults;
 }
 
+RestoreKind DrawRestoreKind(Sampler& sampler, bool may_keep_id) {
+  using enum RestoreKind;
+  if (may_keep_id && sampler.DrawIndex(2) == 0) return kUndeclaredBlocks;
+  return std::array{kFiles, kDeclaredBlocks,
+                    kOverwrittenFiles}[sampler.DrawIndex(may_keep_id ? 3 : 2)];
+}
+
 std::string_view GetName(FaultKind kind) { return kFaultNames.at(static_cast<size_t>(kind)); }
+
+std::string_view GetName(RestoreKind kind) {
+  constexpr std::array<std::string_view, 4> kNames{"files", "declared-blocks", "undeclared-blocks",
+                                                   "overwritten-files"};
+  return kNames.at(static_cast<size_t>(kind));
+}
 
 Result<FaultKind> ParseFaultKind(std::string_view name) {
   const auto* entry = std::ranges::find(kFaultNames, name);

@@ -2,6 +2,7 @@
 // `start + duration`, and reports both with RecordFault and RecordHeal (harness/history.h).
 #pragma once
 
+#include "harness/random.h"
 #include "harness/trace.h"
 
 namespace coflow {
@@ -25,12 +26,26 @@ enum class FaultKind : uint8_t {
 };
 inline constexpr int kFaultKindCount = 15;
 
+// How a snapshot returns to a host's disk.
+enum class RestoreKind : uint8_t {
+  kFiles,             // As with `cp -a` or `tar`. The directory gets a new id.
+  kDeclaredBlocks,    // A disk image, after which the operator deletes `directory_id`.
+  kUndeclaredBlocks,  // A disk image alone. The directory keeps the id that it had then.
+  // As with `rsync --inplace`. The directory keeps its id only if the daemon has not replaced
+  // `directory_id` since the snapshot.
+  kOverwrittenFiles,
+};
+
+// With `may_keep_id`, half of the restores are kUndeclaredBlocks.
+RestoreKind DrawRestoreKind(Sampler& sampler, bool may_keep_id);
+
 struct Fault {
   FaultKind kind = FaultKind::kKill;
   Duration start{};
   Duration duration{};
   std::vector<HostId> hosts;  // Sorted. One host, except for partitions and datagram impairments.
   double intensity = 0;
+  RestoreKind restore_kind = RestoreKind::kFiles;  // For kOldDisk in the simulator.
 };
 
 struct FaultScheduleOptions {
@@ -62,6 +77,7 @@ constexpr bool KillsDaemon(FaultKind kind) {
 constexpr bool DisruptsAtBegin(FaultKind kind) { return kind != FaultKind::kOldDisk; }
 
 std::string_view GetName(FaultKind kind);
+std::string_view GetName(RestoreKind kind);
 Result<FaultKind> ParseFaultKind(std::string_view name);
 
 }  // namespace coflow

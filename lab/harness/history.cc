@@ -21,7 +21,8 @@ constexpr auto kEventNames = std::to_array<std::string_view>(
      "read_result",   "gather_result", "release",       "release_result", "get_status",
      "status_result", "cancel",        "cancel_result", "move",           "move_result",
      "client_stop",   "key",           "normal_stamp",  "demoted_stamp",  "copy_stamp",
-     "arrival_stamp", "daemon_stop",   "stall",         "fault",          "heal"});
+     "arrival_stamp", "daemon_stop",   "stall",         "recovery",       "fault",
+     "heal"});
 static_assert(kEventNames.size() == static_cast<size_t>(EventKind::kHeal) + 1);
 
 template <typename Enum>

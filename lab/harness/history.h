@@ -48,7 +48,8 @@ enum class EventKind : uint8_t {
   // The whole job on `host` (kUnknownHost: all) was stopped for `value` ns. With kFinalFlag, only
   // the thread that delivers the completion of the gather `coflow` was, after its last reply.
   kStall,
-  kFault,  // `value`: the FaultKind. One event for each host of the fault.
+  kRecovery,  // The operator has started a new history of `host`, whose flows are quarantined.
+  kFault,     // `value`: the FaultKind. One event for each host of the fault.
   kHeal,
 };
 

@@ -76,9 +76,9 @@ void Ledger::Record(const Event& event) {
       return RecordGatherResult(event);
     case EventKind::kRelease:
       CountRequest(event, 1);
-      return RecordRelease(event, ReleaseState::kRequested);
+      return RecordRelease(event);
     case EventKind::kReleaseResult:
-      if (!event.error) RecordRelease(event, ReleaseState::kReleased);
+      RecordRelease(event);
       return FinishRequest(event);
     case EventKind::kCancelResult:
       if (event.status && !IsTerminal(*event.status)) {
@@ -111,6 +111,9 @@ void Ledger::Record(const Event& event) {
       return stamps_.EndIncarnation(event.host);
     case EventKind::kStall:
       return watches_.RecordStall(event);
+    case EventKind::kRecovery:
+      hosts_[event.host].recovery_time = event.time;
+      return;
     case EventKind::kFault:
     case EventKind::kHeal:
       return RecordFaultEvent(event);
@@ -207,7 +210,7 @@ void Ledger::RecordReadResult(const Event& event) {
   const ReleaseState release = GetReleaseState(event, flow_id);
   if (!event.error && !event.status && !event.HasFlag(kAnyStatusFlag)) {
     summary_.violations.Add("P1/read-without-status", event, "Read succeeded without a status");
-  } else if (release == ReleaseState::kReleased &&
+  } else if (UndoesRelease(event, flow_id) &&
              (event.value > 0 || event.status == Status::kComplete)) {
     summary_.violations.Add("P1/read-after-release", event,
                             fmt::format("Read succeeded, with {} flows", event.value));
@@ -217,19 +220,26 @@ void Ledger::RecordReadResult(const Event& event) {
   if (has_all_bytes && event.status == Status::kComplete &&
       trace_.coflows[event.coflow].is_recomputable)
     complete_read_times[event.coflow] = event.time;
-  if (has_all_bytes || !event.HasFlag(kFinalFlag) || release != ReleaseState::kHeld) return;
+  // An unconfirmed release can explain any error but data_loss, and after a recovery that too.
+  const bool may_be_released =
+      release > ReleaseState::kRequested ||
+      (release == ReleaseState::kRequested &&
+       (event.error != ErrorCode::kDataLoss || hosts_[event.host].recovery_time));
+  if (has_all_bytes || !event.HasFlag(kFinalFlag) || may_be_released) return;
   if (event.status == Status::kMissed && !event.HasFlag(kCanFinishLateFlag)) return;
   summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, event.status,
-                                   event.error == ErrorCode::kNotFound,
-                                   event.error == ErrorCode::kDataLoss});
+                                   event.error, event.HasFlag(kAnyStatusFlag)});
   if (const auto last = complete_read_times.find(event.coflow); last != complete_read_times.end())
     summary_.failed_reads.back().last_complete_time = last->second;
 }
 
 void Ledger::RecordDelivery(const Event& event) {
-  RecordAttempt(event, event.status == Status::kComplete ? AttemptRecord::Kind::kAccepted
-                                                         : AttemptRecord::Kind::kDelivered);
-  if (GetReleaseState(event, event.value) == ReleaseState::kReleased) {
+  // A quarantined flow can be any attempt.
+  if (event.status || hosts_[event.host].recovery_time < trace_.coflows[event.coflow].start) {
+    RecordAttempt(event, event.status == Status::kComplete ? AttemptRecord::Kind::kAccepted
+                                                           : AttemptRecord::Kind::kDelivered);
+  }
+  if (UndoesRelease(event, event.value)) {
     summary_.violations.Add("P1/read-after-release", event,
                             fmt::format("Read returned the released flow {}", event.value));
   }
@@ -248,17 +258,36 @@ void Ledger::RecordGatherResult(const Event& event) {
   }
 }
 
-void Ledger::RecordRelease(const Event& event, ReleaseState state) {
-  ReleaseState& recorded = hosts_[event.host].releases[{event.coflow, GetSelectedFlow(event)}];
-  recorded = std::max(recorded, state);
+// Only `unavailable` leaves open whether a failed Release has had an effect.
+void Ledger::RecordRelease(const Event& event) {
+  Release& release = hosts_[event.host].releases[{event.coflow, GetSelectedFlow(event)}];
+  if (event.kind == EventKind::kRelease) {
+    ++release.request_count;
+  } else if (!event.error) {
+    release.success_time = event.time;
+  } else if (event.error != ErrorCode::kUnavailable && release.request_count > 0) {
+    --release.request_count;
+  }
+}
+
+// A recovery quarantines the flows because it can have lost their release. They have no status.
+bool Ledger::UndoesRelease(const Event& event, std::optional<FlowId> flow_id) const {
+  const ReleaseState state = GetReleaseState(event, flow_id);
+  return state == ReleaseState::kReleased ||
+         (state == ReleaseState::kReleasedBeforeRecovery && event.status);
 }
 
 Ledger::ReleaseState Ledger::GetReleaseState(const Event& event,
                                              std::optional<FlowId> flow_id) const {
-  const auto& releases = hosts_[event.host].releases;
+  const HostHistory& host = hosts_[event.host];
   const auto find_state = [&](std::optional<FlowId> id) {
-    const auto entry = releases.find({event.coflow, id});
-    return entry == releases.end() ? ReleaseState::kHeld : entry->second;
+    const auto entry = host.releases.find({event.coflow, id});
+    if (entry == host.releases.end()) return ReleaseState::kHeld;
+    const Release& release = entry->second;
+    if (!release.success_time)
+      return release.request_count > 0 ? ReleaseState::kRequested : ReleaseState::kHeld;
+    return release.success_time < host.recovery_time ? ReleaseState::kReleasedBeforeRecovery
+                                                     : ReleaseState::kReleased;
   };
   return std::max(find_state(std::nullopt), find_state(flow_id));
 }

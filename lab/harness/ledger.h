@@ -18,12 +18,17 @@ class Ledger final : public EventSink {
   RunSummary Finish(Duration end_time);
 
  private:
-  enum class ReleaseState : uint8_t { kHeld, kRequested, kReleased };
+  enum class ReleaseState : uint8_t { kHeld, kRequested, kReleasedBeforeRecovery, kReleased };
+  struct Release {
+    uint32_t request_count = 0;            // Of those that may have had an effect.
+    std::optional<Duration> success_time;  // The last one.
+  };
   // Without a flow id it stands for all the flows that a host receives.
   using FlowSelector = std::pair<CoflowIndex, std::optional<FlowId>>;
   struct HostHistory {
     absl::flat_hash_map<CoflowIndex, int64_t> request_counts;
-    absl::flat_hash_map<FlowSelector, ReleaseState> releases;
+    absl::flat_hash_map<FlowSelector, Release> releases;
+    std::optional<Duration> recovery_time;                           // The last one.
     absl::flat_hash_map<CoflowIndex, Duration> complete_read_times;  // See FailedRead.
     std::vector<size_t> open_faults;  // Indices in RunSummary::faults.
   };
@@ -41,10 +46,12 @@ class Ledger final : public EventSink {
   void RecordReadResult(const Event& event);
   void RecordDelivery(const Event& event);
   void RecordGatherResult(const Event& event);
-  void RecordRelease(const Event& event, ReleaseState state);
+  void RecordRelease(const Event& event);
   void RecordStampEvent(Event event);
   void RecordFaultEvent(const Event& event);
   [[nodiscard]] bool IsAfterDeadline(const Event& event) const;
+  // Whether `event` returns a flow although its release has succeeded.
+  [[nodiscard]] bool UndoesRelease(const Event& event, std::optional<FlowId> flow_id) const;
   [[nodiscard]] ReleaseState GetReleaseState(const Event& event,
                                              std::optional<FlowId> flow_id) const;
 

@@ -98,14 +98,14 @@ struct FailedRead {
   Duration time{};
   std::optional<FlowId> flow_id;  // Absent: the job read all the flows of its host.
   std::optional<Status> status;   // Absent after an error, or with allow_unknown_status.
-  bool is_not_found = false;      // The error says that the flows were released.
-  bool is_data_loss = false;
+  std::optional<ErrorCode> error;
+  bool allows_unknown_status = false;
   // For a recomputable coflow: when a read on this host last returned `complete`.
   std::optional<Duration> last_complete_time;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(coflow, host, time, flow_id, status, is_not_found, is_data_loss, last_complete_time);
+    codec(coflow, host, time, flow_id, status, error, allows_unknown_status, last_complete_time);
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "wire/key.h"
+
 namespace coflow {
 
 void AcknowledgementChecker::AddViolation(const std::string& check, const Coflow& coflow,
@@ -46,8 +48,8 @@ void AcknowledgementChecker::StoreCoflow(HostId lead, std::vector<ExpectedFlow> 
   const size_t index = coflows_.size();
   const CoflowSpec spec =
       cluster_.GetHost(lead).CreateSpec({.id = index, .timeout = timeout, .flows = flows}).value();
-  Coflow& coflow = coflows_.emplace_back(
-      Coflow{index, lead, flows.front().receiver, spec, flows.size(), flow_bytes});
+  Coflow& coflow = coflows_.emplace_back(Coflow{index, lead, flows.front().receiver, spec,
+                                                flows.size(), flow_bytes, cluster_.GetTime()});
   log_(fmt::format("coflow {} has the receiver {}", index, coflow.receiver));
   Submit(coflow, lead, "Open", OpenRequest{spec, flows, /*watch=*/true});
   for (const ExpectedFlow& flow : flows) {
@@ -73,53 +75,101 @@ void AcknowledgementChecker::CheckFlows(const Coflow& coflow, const FlowData& da
   }
 }
 
-void AcknowledgementChecker::SubmitRead(Coflow& coflow, bool must_succeed) {
-  const auto check_reply = [this, &coflow, must_succeed, before = coflow](const NodeReply& reply) {
-    pending_audit_count_ -= must_succeed ? 1 : 0;
-    if (const auto* data = std::get_if<FlowData>(&reply)) {
-      if (before.is_released && !data->flows.empty())
-        AddViolation("P1/read-after-release", coflow, "Read gave released flows");
-      return CheckFlows(coflow, *data);
+void AcknowledgementChecker::SubmitRead(Coflow& coflow, ReadOptions options) {
+  pending_audit_count_ += options.is_audit ? 1 : 0;
+  Submit(coflow, coflow.receiver, options.allows_unknown_status ? "Read of any status" : "Read",
+         ReadRequest{coflow.spec, {}, options.allows_unknown_status},
+         [this, &coflow, options, before = coflow](const NodeReply& reply) {
+           pending_audit_count_ -= options.is_audit ? 1 : 0;
+           CheckReadReply(coflow, before, options, reply);
+         });
+}
+
+void AcknowledgementChecker::CheckReadReply(Coflow& coflow, const Coflow& before,
+                                            ReadOptions options, const NodeReply& reply) {
+  Error error{ErrorCode::kOutcomeUnknown, "flows are absent"};
+  if (const auto* data = std::get_if<FlowData>(&reply)) {
+    // A recovery quarantines the flows because it can have lost their release.
+    if (before.release_time && !data->flows.empty() &&
+        (data->status || !disks_.HasRecovered(coflow.receiver, *before.release_time))) {
+      AddViolation("P1/read-after-release", coflow, "Read gave released flows");
     }
-    const Error& error = std::get<Error>(reply);
-    // A Release without a reply may have taken effect in part.
-    if (!before.is_complete || (coflow.has_release_request && !before.is_released)) return;
-    if (before.is_released) {
-      if (error.code == ErrorCode::kDataLoss)
-        AddViolation("api/unexpected-error", coflow, "Read of released flows gave data_loss");
-      return;
+    CheckFlows(coflow, *data);
+    if (data->status || data->flows.size() == coflow.flow_count) return;
+  } else {
+    error = std::get<Error>(reply);
+  }
+  if (!before.is_complete) return;
+  if (error.code == ErrorCode::kOutcomeUnknown && !options.allows_unknown_status)
+    SubmitRead(coflow, {options.is_audit, /*allows_unknown_status=*/true});
+  // An unconfirmed Release may have taken effect, also in part.
+  if (coflow.release_count > 0) {
+    if (error.code == ErrorCode::kDataLoss && before.release_time &&
+        !disks_.HasRecovered(coflow.receiver, *before.release_time)) {
+      AddViolation("api/unexpected-error", coflow, "Read of released flows gave data_loss");
     }
-    // invalid_argument: the cluster file omits the lead.
-    if (!must_succeed &&
-        (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOutcomeUnknown ||
-         error.code == ErrorCode::kInvalidArgument)) {
-      return;
-    }
-    AddViolation("P1/lost-data", coflow,
-                 fmt::format("acknowledged, but Read on host {} gave {}: {}", coflow.receiver,
-                             GetName(error.code), error.message));
-  };
-  Submit(coflow, coflow.receiver, "Read", ReadRequest{coflow.spec}, check_reply);
+    return;
+  }
+  // invalid_argument: the cluster file omits the lead.
+  if (!options.is_audit &&
+      (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOutcomeUnknown ||
+       error.code == ErrorCode::kInvalidArgument)) {
+    return;
+  }
+  disks_.RecordFailedRead();
+  failed_reads_.push_back({coflow, cluster_.GetTime(), error, options.allows_unknown_status});
+}
+
+void AcknowledgementChecker::CheckFailedRead(const FailedCoflowRead& read) {
+  const Coflow& coflow = read.coflow;
+  std::set<ReadFailureCause> causes;
+  for (FlowId id = 0; id < coflow.flow_count; ++id) {
+    causes.insert(disks_.FindCause({.key = ComputeKey(coflow.spec),
+                                    .lead = coflow.lead,
+                                    .receiver = coflow.receiver,
+                                    .flow_id = id,
+                                    .coflow_start_time = coflow.start_time,
+                                    .time = read.time,
+                                    .error = read.error.code,
+                                    .allows_unknown_status = read.allows_unknown_status}));
+  }
+  const char* check = read.error.code == ErrorCode::kNotFound      ? "P1/false-release"
+                      : causes.contains(ReadFailureCause::kErased) ? "P1/erased-data"
+                                                                   : nullptr;
+  if (check == nullptr && (causes.contains(ReadFailureCause::kLostHistory) ||
+                           (causes.contains(ReadFailureCause::kDestroyed) && may_destroy_flows_))) {
+    ++expected_error_count_;
+    return;
+  }
+  AddViolation(check != nullptr ? check : "P1/lost-data", coflow,
+               fmt::format("acknowledged, but Read on host {} gave {} at {:.3f} s: {}",
+                           coflow.receiver, GetName(read.error.code),
+                           ToSeconds(read.time.time_since_epoch()), read.error.message));
 }
 
 void AcknowledgementChecker::ReleaseCoflow(size_t index) {
   Coflow& coflow = coflows_[index];
   if (!coflow.is_complete || !cluster_.GetHost(coflow.receiver).IsClientRunning()) return;
-  coflow.has_release_request = true;
+  ++coflow.release_count;
   Submit(coflow, coflow.receiver, "Release", ReleaseRequest{coflow.spec},
-         [&coflow](const NodeReply& reply) {
-           coflow.is_released |= !std::holds_alternative<Error>(reply);
+         [this, &coflow](const NodeReply& reply) {
+           const auto* error = std::get_if<Error>(&reply);
+           if (error == nullptr) {
+             coflow.release_time = cluster_.GetTime();
+           } else if (error->code != ErrorCode::kUnavailable) {
+             --coflow.release_count;
+           }
          });
 }
 
 void AcknowledgementChecker::AuditCoflows() {
   for (Coflow& coflow : coflows_) {
     if (!coflow.is_complete || coflow.is_forgotten) continue;
-    ++pending_audit_count_;
-    SubmitRead(coflow, /*must_succeed=*/true);
+    SubmitRead(coflow, {.is_audit = true});
   }
   if (!cluster_.RunUntil([&] { return pending_audit_count_ == 0; }))
     violations_.Add("P4/unfinished", fmt::format("{} reads did not end", pending_audit_count_));
+  for (const FailedCoflowRead& read : std::exchange(failed_reads_, {})) CheckFailedRead(read);
 }
 
 void AcknowledgementChecker::ForgetHost(HostId host) {

@@ -1,11 +1,10 @@
 // A job that stores, reads and releases coflows, and checks each answer against the earlier ones.
-// It knows nothing about the faults, so no fault exempts an answer.
+// No fault exempts a wrong answer, and only the contents of the disks can justify an error.
 #pragma once
 
 #include <deque>
 
-#include "harness/run_summary.h"
-#include "sim/cluster.h"
+#include "sim/disk_history.h"
 
 namespace coflow {
 
@@ -13,20 +12,24 @@ class AcknowledgementChecker {
  public:
   using Logger = std::function<void(std::string_view)>;
 
-  AcknowledgementChecker(SimulatedCluster& cluster, Violations& violations, Logger log)
-      : cluster_(cluster), violations_(violations), log_(std::move(log)) {}
+  AcknowledgementChecker(SimulatedCluster& cluster, DiskHistory& disks, Violations& violations,
+                         Logger log)
+      : cluster_(cluster), disks_(disks), violations_(violations), log_(std::move(log)) {}
 
   // Each of these three does nothing at a host whose job is not running.
   void StoreCoflow(HostId lead, std::vector<ExpectedFlow> flows, Duration timeout,
                    uint64_t flow_bytes);
-  void ReadCoflow(size_t index) { SubmitRead(coflows_[index], /*must_succeed=*/false); }
+  void ReadCoflow(size_t index) { SubmitRead(coflows_[index], {}); }
   void ReleaseCoflow(size_t index);
   // For a healthy cluster: every acknowledged coflow must be readable, or else released.
   void AuditCoflows();
+  // From now on, several disks may fail at once.
+  void AllowDestroyedFlows() { may_destroy_flows_ = true; }
   // The job gives up the coflows that `host` receives.
   void ForgetHost(HostId host);
 
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
+  [[nodiscard]] size_t GetExpectedErrorCount() const { return expected_error_count_; }
   [[nodiscard]] bool IsComplete(size_t index) const { return coflows_[index].is_complete; }
 
  private:
@@ -37,27 +40,47 @@ class AcknowledgementChecker {
     CoflowSpec spec;
     size_t flow_count = 0;
     uint64_t flow_bytes = 0;
+    Time start_time;
     bool is_complete = false;
     bool is_missed = false;
-    bool has_release_request = false;
-    bool is_released = false;
+    size_t release_count = 0;          // Of those that may have had an effect.
+    std::optional<Time> release_time;  // Of the last success.
     bool is_forgotten = false;
 
     [[nodiscard]] FlowContent GetContent(FlowId id) const { return {index * 16 + id, flow_bytes}; }
   };
 
+  struct ReadOptions {
+    bool is_audit = false;
+    bool allows_unknown_status = false;
+  };
+  struct FailedCoflowRead {
+    const Coflow& coflow;
+    Time time;
+    Error error;
+    bool allows_unknown_status = false;
+  };
+
   void Submit(Coflow& coflow, HostId host, std::string_view name, ClientRequest request,
               ReplyHandler handler = nullptr);
-  void SubmitRead(Coflow& coflow, bool must_succeed);
+  void SubmitRead(Coflow& coflow, ReadOptions options);
+  // `before` is the coflow as it was at the request.
+  void CheckReadReply(Coflow& coflow, const Coflow& before, ReadOptions options,
+                      const NodeReply& reply);
+  void CheckFailedRead(const FailedCoflowRead& read);
   void RecordStatus(Coflow& coflow, Status status);
   void CheckFlows(const Coflow& coflow, const FlowData& data);
   void AddViolation(const std::string& check, const Coflow& coflow, std::string_view description);
 
   SimulatedCluster& cluster_;
+  DiskHistory& disks_;
   Violations& violations_;
   Logger log_;
   std::deque<Coflow> coflows_;
+  std::vector<FailedCoflowRead> failed_reads_;  // Since the last audit.
   size_t pending_audit_count_ = 0;
+  size_t expected_error_count_ = 0;
+  bool may_destroy_flows_ = false;
 };
 
 }  // namespace coflow

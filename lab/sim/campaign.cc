@@ -8,10 +8,10 @@
 #include <mutex>
 #include <thread>
 
-#include "sim/disk_loss_exemptions.h"
 #include "sim/durability_run.h"
 #include "sim/frame_format.h"
 #include "sim/membership_operator.h"
+#include "sim/recovery_operator.h"
 #include "sim/scripted_gather_job.h"
 #include "sim/scripted_job.h"
 #include "sim/seed_runner.h"
@@ -48,7 +48,8 @@ class SeedRun final : private EventSink {
         gather_job_(cluster_, scenario_, checked_trace_, *this),
         ledger_(checked_trace_),
         injector_(cluster_, scenario_.faults, *this, {&trace_job_, &scripted_job_, &gather_job_}),
-        membership_operator_(cluster_, scenario_) {
+        membership_operator_(cluster_, scenario_),
+        recovery_operator_(cluster_, disks_, MakeOperatorOptions()) {
     cluster_.GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       InspectDatagram(datagram);
       return true;
@@ -63,34 +64,31 @@ class SeedRun final : private EventSink {
     LogScenario();
     cluster_.RunFor(scenario_.last_heal);
     Violations violations;
-    if (RunUntilIdle(scenario_.last_heal + Scenario::kCompletionTimeout) && RunAudit()) {
-      violations = CheckTablesDrain();
+    if (RunUntilIdle(scenario_.last_heal + Scenario::kCompletionTimeout) && RunAudit(violations)) {
+      CheckTablesDrain(violations);
     } else {
       violations.Add("P4/unfinished", "the jobs did not finish their steps");
     }
     LogGauges();
     const RunSummary summary = ledger_.Finish(cluster_.GetTime().time_since_epoch());
-    std::vector<CoflowIndex> required_coflows = scripted_job_.ListRequiredCoflows();
-    std::ranges::copy(gather_job_.ListRequiredCoflows(), std::back_inserter(required_coflows));
-    // The recovery coflows check progress, so an overloaded scenario is not a violation.
-    const CheckResult result = CheckPromises(checked_trace_, summary,
-                                             {.min_complete_share = 0,
-                                              .min_complete_share_with_faults = 0,
-                                              .required_coflows = required_coflows,
-                                              .repair = {.repair_time = scenario_.repair_time},
-                                              .do_jobs_resume = true});
+    const CheckResult result = CheckPromises(checked_trace_, summary, MakeCheckOptions());
     SeedReport report{.seed = seed_,
                       .coflow_count = summary.coflows.size(),
                       .fault_count = scenario_.faults.size(),
                       .exempt_read_failure_count = result.exempt_read_failure_count,
+                      .remedy_count = recovery_operator_.GetRemedyCount(),
+                      .orphan_count = orphan_count_,
                       .late_watch_count = summary.late_watch_count,
                       .convergence_max = result.convergence_max.value_or(Duration{}),
                       .violations = result.violations};
     for (const CoflowRecord& coflow : summary.coflows) {
       report.complete_count += (coflow.observations & kSawComplete) != 0;
     }
-    if (scenario_.fault_mix == FaultMix::kManyDisks)
-      exemptions_.RemoveExemptViolations(report.violations);
+    if (HasManyDiskFaults()) {
+      RemoveViolationsBeyondFaultModel(report);
+    } else {
+      recovery_operator_.ReportRemedies(report.violations);
+    }
     report.violations.Merge(violations);
     report.violations.Merge(membership_operator_.GetViolations());
     for (const std::string& error : injector_.GetStartErrors()) {
@@ -113,6 +111,77 @@ class SeedRun final : private EventSink {
     return options;
   }
 
+  [[nodiscard]] bool HasManyDiskFaults() const {
+    return scenario_.fault_mix == FaultMix::kManyDisks;
+  }
+
+  RecoveryOperatorOptions MakeOperatorOptions() {
+    return {.is_early = scenario_.has_early_operator,
+            .is_healthy_since =
+                [this](Time time) { return !scenario_.HasFaultBetween(time, cluster_.GetTime()); },
+            .log = [this](std::string_view text) { Log(text); },
+            .sink = this};
+  }
+
+  CheckOptions MakeCheckOptions() {
+    std::vector<CoflowIndex> required_coflows = scripted_job_.ListRequiredCoflows();
+    // A host names its remedy only some time after it has begun to need it.
+    std::erase_if(required_coflows, [this](CoflowIndex index) {
+      const TraceCoflow& coflow = checked_trace_.coflows[index];
+      return recovery_operator_.HasIntervened(
+          Time(coflow.start),
+          Time(coflow.GetDeadline()) + 2 * scenario_.cluster.node.outcome_timeout);
+    });
+    std::ranges::copy(gather_job_.ListRequiredCoflows(), std::back_inserter(required_coflows));
+    const auto find_failure_cause = [this](const FailedRead& read, FlowId flow_id,
+                                           std::optional<uint64_t> checksum) {
+      const TraceCoflow& coflow = checked_trace_.coflows[read.coflow];
+      if (coflow.is_recomputable) return ReadFailureCause::kNone;
+      return disks_.FindCause({.key = keys_.at(read.coflow),
+                               .lead = coflow.lead,
+                               .receiver = read.host,
+                               .flow_id = flow_id,
+                               .checksum = checksum,
+                               .coflow_start_time = Time(coflow.start),
+                               .time = Time(read.time),
+                               .error = read.error,
+                               .allows_unknown_status = read.allows_unknown_status});
+    };
+    // The recovery coflows check progress, so an overloaded scenario is not a violation.
+    return {.min_complete_share = 0,
+            .min_complete_share_with_faults = 0,
+            .required_coflows = required_coflows,
+            .repair = {.repair_time = scenario_.repair_time},
+            .do_jobs_resume = true,
+            .find_failure_cause = find_failure_cause,
+            .may_destroy_flows = HasManyDiskFaults()};
+  }
+
+  // These are the effects of a lost commit. No bytes may be wrong or erased even then.
+  void RemoveViolationsBeyondFaultModel(SeedReport& report) {
+    static const std::set<std::string_view> kExemptChecks{
+        "P1/lost-data",    "P1/false-release", "P1/incomplete", "P1/read-after-release",
+        "P1/two-attempts", "P2/conflict",      "P3/split",      "P4/false-success",
+        "P4/moved-success"};
+    report.violations.RemoveIf([&](const Violations::Subject& subject) {
+      const bool is_exempt = kExemptChecks.contains(subject.check) &&
+                             !checked_trace_.coflows[subject.coflow].is_gather &&
+                             disks_.IsBeyondFaultModel(keys_.at(subject.coflow));
+      report.beyond_model_count += is_exempt ? 1 : 0;
+      return is_exempt;
+    });
+  }
+
+  // Only a lost disk or a new history may leave bytes without a verdict.
+  void CheckOrphans(Violations& violations) {
+    const uint64_t count = cluster_.SumMetrics().orphaned_flows;
+    orphan_count_ = std::max(orphan_count_, count);
+    if (count == 0 || disks_.HasDiskFault() || recovery_operator_.HasIntervened()) return;
+    violations.Add("leak/orphans",
+                   fmt::format("{} orphaned flows at {:.3f} s, without a disk fault", count,
+                               ToSeconds(cluster_.GetTime().time_since_epoch())));
+  }
+
   void ScheduleDrain(HostId id, Duration time, bool is_draining) {
     cluster_.GetQueue().Schedule(
         Time(time), [&host = cluster_.GetHost(id), is_draining] { host.SetDraining(is_draining); });
@@ -121,16 +190,16 @@ class SeedRun final : private EventSink {
   // Returns false if a request of a coflow that starts by `time` does not end.
   bool RunUntilIdle(Duration time) {
     // Old disks can revive a finish_late coflow, which then waits copy_retention for its flows.
-    const Duration revival_time =
-        scenario_.fault_mix == FaultMix::kManyDisks ? scenario_.cluster.node.copy_retention : 0s;
+    const Duration revival_time = HasManyDiskFaults() ? scenario_.cluster.node.copy_retention : 0s;
     return cluster_.RunUntil(
         [&] { return trace_job_.IsIdle() && gather_job_.IsIdle() && scripted_job_.IsIdle(time); },
         Scenario::kCompletionTimeout + revival_time);
   }
 
-  bool RunAudit() {
+  bool RunAudit(Violations& violations) {
     cluster_.RunFor(std::max<Duration>(0s, Time(scenario_.audit_time) - cluster_.GetTime()));
     Log("the audit starts");
+    CheckOrphans(violations);
     scripted_job_.StartAudit();
     return RunUntilIdle(scenario_.audit_time);
   }
@@ -148,6 +217,12 @@ class SeedRun final : private EventSink {
         options.host_count, options.fabric.link_mbps, options.fabric.rtt / 1us,
         options.disk.sync_latency / 1us, scenario_.replay_share, options.node.memory_quota_bytes,
         options.node.max_coflow_count, options.max_clock_skew, scenario_.repair_time / 1ms));
+    for (const Fault& fault : scenario_.faults) {
+      if (fault.kind != FaultKind::kOldDisk) continue;
+      Log(fmt::format("at {:.3f} ms: host {} returns to {:.3f} ms by {}",
+                      ToMilliseconds(fault.start + fault.duration), fault.hosts.front(),
+                      ToMilliseconds(fault.start), GetName(fault.restore_kind)));
+    }
     for (const MembershipChange& change : scenario_.membership_changes) {
       constexpr std::array kVerbs{"add", "remove", "drain and remove", "drain, and later remove"};
       Log(fmt::format("at {} ms: {} hosts {}", change.time / 1ms,
@@ -168,7 +243,11 @@ class SeedRun final : private EventSink {
 
   void Record(const Event& event) override {
     ledger_.Record(event);
-    if (scenario_.fault_mix == FaultMix::kManyDisks) exemptions_.Record(event);
+    if (event.kind == EventKind::kKey) keys_[event.coflow] = event.detail;
+    if (event.kind == EventKind::kReadResult && !event.HasFlag(kAllFlowsFlag) &&
+        event.HasFlag(kFinalFlag)) {
+      disks_.RecordFailedRead();
+    }
     if (log_ == nullptr) return;
     if (event.kind == EventKind::kFault || event.kind == EventKind::kHeal) {
       Log(fmt::format("fault {} {} on host {}", GetName(static_cast<FaultKind>(event.value)),
@@ -206,9 +285,10 @@ class SeedRun final : private EventSink {
     return list != nullptr ? list->reports : std::vector<CoflowReport>();
   }
 
-  // As docs/guarantees.md tells the operator to do after restoring several disks.
+  // As docs/operations.md tells the operator to do after a recovery or a restore of several disks.
   void ReleaseRestoredCoflows() {
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
+      if (!cluster_.GetOptions().node.membership->Contains(id)) continue;
       SimulatedHost& host = cluster_.GetHost(id);
       for (const CoflowReport& report : ListCoflows(host)) {
         if (report.age) host.Submit(ReleaseRequest{report.spec});
@@ -218,13 +298,17 @@ class SeedRun final : private EventSink {
 
   // Once the jobs have released everything and every retention period has passed, no host may hold
   // anything.
-  Violations CheckTablesDrain() {
+  void CheckTablesDrain(Violations& violations) {
     constexpr uint64_t kMaxPermanentLogBytes = 8 << 10;
-    Violations violations;
     const NodeOptions& node = scenario_.cluster.node;
     cluster_.RunFor(Time(scenario_.scripted_coflows.back().start) - cluster_.GetTime());
-    if (scenario_.fault_mix == FaultMix::kManyDisks) ReleaseRestoredCoflows();
+    if (HasManyDiskFaults() || recovery_operator_.HasIntervened()) ReleaseRestoredCoflows();
     cluster_.RunFor(2 * (node.copy_retention + node.retry_period));
+    CheckOrphans(violations);
+    if (cluster_.SumMetrics().orphaned_flows > 0) {
+      recovery_operator_.PruneOrphans();
+      cluster_.RunFor(2 * node.retry_period);
+    }
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
       if (!cluster_.GetOptions().node.membership->Contains(id)) continue;
       SimulatedHost& host = cluster_.GetHost(id);
@@ -261,7 +345,6 @@ class SeedRun final : private EventSink {
       }
       violations.Add("leak", fmt::format("host {} after the retention periods:{}", id, text));
     }
-    return violations;
   }
 
   uint64_t seed_;
@@ -270,13 +353,16 @@ class SeedRun final : private EventSink {
   Scenario scenario_;
   Trace checked_trace_;  // The trace, and then the scripted coflows.
   SimulatedCluster cluster_;
-  DiskLossExemptions exemptions_{cluster_};
   TraceJob trace_job_;
   ScriptedJob scripted_job_;
   ScriptedGatherJob gather_job_;
   Ledger ledger_;
   SimulatedFaultInjector injector_;
   MembershipOperator membership_operator_;
+  DiskHistory disks_{cluster_};
+  RecoveryOperator recovery_operator_;
+  absl::flat_hash_map<CoflowIndex, CoflowKey> keys_;
+  uint64_t orphan_count_ = 0;
 };
 
 }  // namespace
@@ -287,6 +373,9 @@ void SeedReport::Merge(const SeedReport& other) {
   fault_count += other.fault_count;
   datagram_count += other.datagram_count;
   exempt_read_failure_count += other.exempt_read_failure_count;
+  beyond_model_count += other.beyond_model_count;
+  remedy_count += other.remedy_count;
+  orphan_count += other.orphan_count;
   late_watch_count += other.late_watch_count;
   convergence_max = std::max(convergence_max, other.convergence_max);
   violations.Merge(other.violations);

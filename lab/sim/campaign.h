@@ -15,6 +15,9 @@ struct SeedReport {
   uint64_t fault_count = 0;
   uint64_t datagram_count = 0;
   uint64_t exempt_read_failure_count = 0;
+  uint64_t beyond_model_count = 0;  // Exempt violations; see DiskHistory::IsBeyondFaultModel.
+  uint64_t remedy_count = 0;
+  uint64_t orphan_count = 0;
   uint64_t late_watch_count = 0;
   Duration convergence_max{};
   Violations violations;

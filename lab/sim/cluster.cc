@@ -22,6 +22,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
       fabric_(queue_, options_.host_count, options_.fabric, options_.seed, shard) {
   SetMembership({.link_mbps = std::vector(options_.host_count, options_.fabric.link_mbps),
                  .may_have_grown = false});
+  options_.node.allow_single_copy |= options_.host_count == 1;  // As `coflow cluster up` does.
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
   auto clock_times = std::make_shared<std::vector<Time>>();

@@ -37,9 +37,11 @@ struct SimulatedClusterOptions {
   // spent.
   Duration datagram_cpu_time{};
   double byte_cpu_ns = 0;
-  // Only this range of hosts pays those costs.
+  // Only this range of hosts pays those costs. With a slow_cpu_factor, every host pays them, and
+  // this range that multiple.
   uint32_t first_slow_host = 0;
   uint32_t last_slow_host = kUnknownHost;
+  double slow_cpu_factor = 0;
   // A daemon does not run in a random share of these periods, as on a VM that loses CPU time. That
   // share rises with the cube of a random number for each host, up to max_steal_share.
   double max_steal_share = 0;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "sim/acknowledgement_checker.h"
+#include "sim/recovery_operator.h"
 #include "wire/frame_codec.h"
 
 namespace coflow {
@@ -21,8 +22,14 @@ class DurabilityRun {
       : report_{.seed = seed},
         log_(log),
         sampler_(HashValues(seed, 12)),
+        variant_sampler_(HashValues(seed, 14)),
         cluster_(DrawClusterOptions()),
-        checker_(cluster_, report_.violations, [this](std::string_view text) { Log(text); }),
+        checker_(cluster_, disks_, report_.violations,
+                 [this](std::string_view text) { Log(text); }),
+        operator_(cluster_, disks_,
+                  {.is_early = variant_sampler_.DrawIndex(4) == 0,
+                   .is_healthy_since = [this](Time time) { return heal_time_ <= time; },
+                   .log = [this](std::string_view text) { Log(text); }}),
         members_(cluster_.GetOptions().host_count) {
     std::iota(members_.begin(), members_.end(), 0);
     target_ = DrawMember();
@@ -32,8 +39,18 @@ class DurabilityRun {
   SeedReport Run() {
     cluster_.RunFor(1s);
     for (const HostId host : members_) TakeBackup(host);
-    for (int round = 0; round < kDurabilityRoundCount && IsValid(); ++round) RunRound();
+    for (int round = 0; round < kDurabilityRoundCount && IsValid(); ++round)
+      RunRound(/*loss_count=*/1);
     if (IsValid() && members_.size() > kWitnessCount + 1) RunTakeoverRound();
+    operator_.ReportRemedies(report_.violations);
+    if (IsValid()) {
+      checker_.AllowDestroyedFlows();
+      RunRound(/*loss_count=*/2 + variant_sampler_.DrawIndex(3));
+    }
+    if (IsValid() && members_.size() == 2) CheckLastDrain();
+    report_.exempt_read_failure_count = checker_.GetExpectedErrorCount();
+    report_.remedy_count = operator_.GetRemedyCount();
+    report_.orphan_count = cluster_.SumMetrics().orphaned_flows;
     report_.coflow_count = checker_.GetCoflowCount();
     for (size_t index = 0; index < report_.coflow_count; ++index)
       report_.complete_count += checker_.IsComplete(index) ? 1 : 0;
@@ -83,13 +100,14 @@ class DurabilityRun {
     *log_ << fmt::format("{:10.3f} s {}\n", ToSeconds(cluster_.GetTime().time_since_epoch()), text);
   }
 
-  void RunRound() {
+  void RunRound(size_t loss_count) {
+    heal_time_ = kNever;
     const uint64_t step_count = 3 + sampler_.DrawIndex(8);
     const uint64_t loss_step = step_count - sampler_.DrawIndex(DrawChance(0.6) ? 2 : step_count);
     SubmitRequests();
     cluster_.RunFor(DrawDelay());
     for (uint64_t step = 1; step <= step_count; ++step) {
-      step == loss_step ? LoseDisk(DrawTarget(0.6)) : ApplyFault();
+      step == loss_step ? LoseDisks(loss_count) : ApplyFault();
       ++report_.fault_count;
       cluster_.RunFor(DrawDelay());
       SubmitRequests();
@@ -101,6 +119,7 @@ class DurabilityRun {
   // A deputy takes over and is cut off, and the target commits without it and loses its disk.
   // Independent faults almost never occur in that order.
   void RunTakeoverRound() {
+    heal_time_ = kNever;
     std::vector<HostId> ring = members_;
     std::rotate(ring.begin(), std::ranges::find(ring, target_), ring.end());
     std::set<HostId> isolated_hosts;
@@ -127,7 +146,7 @@ class DurabilityRun {
       SubmitRequests();
       cluster_.RunFor(ToDuration(sampler_.DrawLogUniform(0.1, 6)));
     }
-    LoseDisk(target_);
+    LoseDisk(target_, /*may_be_undeclared=*/true);
     cluster_.RunFor(ToDuration(sampler_.DrawUniform(0, 12)));
     Log("the isolation ends");
     DelayScans({ring.begin() + static_cast<ptrdiff_t>(1 + sampler_.DrawIndex(ring.size() - 1)),
@@ -185,12 +204,26 @@ class DurabilityRun {
       report_.violations.Add("progress", fmt::format("host {}: {}", id, started.error().message));
   }
 
-  void LoseDisk(HostId id) {
+  // An undeclared rollback together with a second disk fault would be beyond the fault model.
+  void LoseDisks(size_t count) {
+    LoseDisk(DrawTarget(0.6), /*may_be_undeclared=*/count == 1);
+    for (size_t index = 1; index < count; ++index) {
+      if (DrawChance(0.4)) {
+        cluster_.RunFor(DrawDelay());
+        SubmitRequests();
+      }
+      LoseDisk(DrawVictim(), /*may_be_undeclared=*/false);
+    }
+  }
+
+  void LoseDisk(HostId id, bool may_be_undeclared) {
     SimulatedHost& host = cluster_.GetHost(id);
     const bool is_empty = DrawChance(0.6);
-    Log(fmt::format("host {} stops with an {} disk", id, is_empty ? "empty" : "old"));
+    const RestoreKind kind = DrawRestoreKind(variant_sampler_, may_be_undeclared);
+    Log(fmt::format("host {} stops, and its disk is {}", id,
+                    is_empty ? "emptied" : fmt::format("restored by {}", GetName(kind))));
     host.Kill();
-    is_empty ? host.GetFileSystem().Wipe() : host.GetFileSystem().Restore(backups_.at(id));
+    is_empty ? host.WipeDisk() : host.RestoreDisk(backups_.at(id), kind);
     if (DrawChance(0.5)) StartHost(id);
   }
 
@@ -225,8 +258,10 @@ class DurabilityRun {
     } else if (kind < 18) {
       std::vector<HostId> hosts = DrawVictims();
       std::erase(hosts, id);
-      Log(fmt::format("the cluster file of host {} omits [{}]", id, fmt::join(hosts, ", ")));
-      cluster_.OmitMembersAt(id, hosts);
+      const bool is_declared = variant_sampler_.DrawIndex(3) == 0;
+      Log(fmt::format("the cluster file of host {} {} [{}]", id,
+                      is_declared ? "declares as removed" : "omits", fmt::join(hosts, ", ")));
+      cluster_.OmitMembersAt(id, hosts, is_declared);
     } else if (kind == 18 && host.IsRunning()) {
       Log(fmt::format("the disk of host {} fails until its restart", id));
       host.GetFileSystem().FailAfterOperations(0);
@@ -248,12 +283,22 @@ class DurabilityRun {
     host.Resume();
     cluster_.RunFor(DrawDelay());
     if (!host.IsRunning() || CountDrainWork(host.GetMetrics()) > 0) return;
-    Log(fmt::format("host {} has drained, and is removed", id));
+    const bool is_declared = variant_sampler_.DrawIndex(2) == 0;
+    Log(fmt::format("host {} has drained, and is {}", id, is_declared ? "removed" : "omitted"));
     host.LosePower();
-    host.GetFileSystem().Wipe();
+    host.WipeDisk();
     std::erase(members_, id);
     checker_.ForgetHost(id);
-    cluster_.SetMembers({id}, false);
+    is_declared ? cluster_.SetMembers({id}, false) : cluster_.OmitMembers({id});
+  }
+
+  // Without allow_single_copy, no witness set may shrink below two directories.
+  void CheckLastDrain() {
+    SimulatedHost& host = cluster_.GetHost(DrawMember());
+    host.SetDraining(true);
+    cluster_.RunFor(2 * cluster_.GetOptions().node.host_loss_timeout);
+    if (host.GetMetrics().witnessed_hosts == 0)
+      report_.violations.Add("P1/unsafe-drain", "one of the last two hosts is no longer a witness");
   }
 
   void HealFaults() {
@@ -265,6 +310,7 @@ class DurabilityRun {
       StartHost(id);
       cluster_.GetHost(id).SetDraining(false);
     }
+    heal_time_ = cluster_.GetTime();
   }
 
   // As docs/operations.md tells an operator to, before the next disk may be lost.
@@ -277,11 +323,15 @@ class DurabilityRun {
       text.clear();
       for (const HostId id : members_) {
         const NodeMetrics metrics = cluster_.GetHost(id).GetMetrics();
-        if (metrics.catching_up + metrics.lagging_witnesses + metrics.unrepaired_flows == 0)
+        if (metrics.catching_up + metrics.lagging_witnesses + metrics.unrepaired_flows +
+                metrics.needs_recovery ==
+            0)
           continue;
         text += fmt::format(
-            " host {} has catching_up {}, lagging_witnesses {}, unrepaired_flows {};", id,
-            metrics.catching_up, metrics.lagging_witnesses, metrics.unrepaired_flows);
+            " host {} has catching_up {}, lagging_witnesses {}, unrepaired_flows {}, "
+            "needs_recovery {};",
+            id, metrics.catching_up, metrics.lagging_witnesses, metrics.unrepaired_flows,
+            metrics.needs_recovery);
       }
       if (text.empty()) return Log("the gauges are 0");
     }
@@ -304,8 +354,12 @@ class DurabilityRun {
   SeedReport report_;
   std::ostream* log_;
   Sampler sampler_;
+  Sampler variant_sampler_;  // Chooses how a step is carried out.
   SimulatedCluster cluster_;
+  DiskHistory disks_{cluster_};
   AcknowledgementChecker checker_;
+  RecoveryOperator operator_;
+  Time heal_time_ = kNever;  // kNever during faults.
   std::vector<HostId> members_;
   HostId target_ = 0;
   std::map<HostId, MemoryFileSystem::Snapshot> backups_;

@@ -41,7 +41,7 @@ void SimulatedFaultInjector::SetHostFault(const Fault& fault, HostId host_id, bo
     case FaultKind::kEmptyDisk:
     case FaultKind::kPowerLoss:
       is_active ? KillDaemon(host_id) : StartDaemon(host_id);
-      if (fault.kind == FaultKind::kEmptyDisk && is_active) file_system.Wipe();
+      if (fault.kind == FaultKind::kEmptyDisk && is_active) host.WipeDisk();
       if (fault.kind == FaultKind::kPowerLoss) {
         if (is_active) host.LosePower();
         if (is_active || host.IsClientRunning()) NotifyJobs(host_id, is_active);
@@ -55,7 +55,7 @@ void SimulatedFaultInjector::SetHostFault(const Fault& fault, HostId host_id, bo
         snapshots_[&fault] = file_system.TakeSnapshot();
       } else {
         KillDaemon(host_id);
-        file_system.Restore(snapshots_.extract(&fault).mapped());
+        host.RestoreDisk(snapshots_.extract(&fault).mapped(), fault.restore_kind);
         StartDaemon(host_id);
       }
       break;

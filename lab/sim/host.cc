@@ -1,5 +1,6 @@
 #include "sim/host.h"
 
+#include "base/check.h"
 #include "base/share.h"
 #include "sim/timing_store.h"
 #include "store/directory_id.h"
@@ -50,6 +51,12 @@ SimulatedHost::SimulatedHost(HostId id, const SimulatedClusterOptions& options, 
       node_alarm_(queue, [this] { RunDaemon(); }),
       disk_(queue, options.disk, [this] { Wake(); }),
       client_alarm_(queue, [this] { RunClient(); }) {
+  const bool is_slow = id >= options.first_slow_host && id <= options.last_slow_host;
+  if (options.slow_cpu_factor > 0) {
+    cpu_factor_ = is_slow ? options.slow_cpu_factor : 1;
+  } else {
+    cpu_factor_ = is_slow ? 1 : 0;
+  }
   fabric.Attach(id, *this);
   ResetClock();
 }
@@ -187,7 +194,9 @@ void SimulatedHost::Kill() {
 void SimulatedHost::LosePower() {
   Kill();
   StopClient();
+  const auto old_disk = disk_observer_ != nullptr ? file_system_->TakeSnapshot() : nullptr;
   file_system_->LosePower(DrawRandom());
+  if (disk_observer_ != nullptr) disk_observer_->HandlePowerLoss(id_, old_disk);
   ResetClock();
   is_powered_off_ = true;
 }
@@ -236,10 +245,26 @@ Result<> SimulatedHost::Start() {
 }
 
 void SimulatedHost::RestoreDisk(const MemoryFileSystem::Snapshot& snapshot, RestoreKind kind) {
-  if (kind == RestoreKind::kFiles) return file_system_->RestoreFiles(snapshot);
-  file_system_->Restore(snapshot);
-  if (kind == RestoreKind::kUndeclaredBlocks) return;
-  if (!file_system_->Remove(kDirectoryIdFileName) || !file_system_->SyncDirectory()) std::abort();
+  using enum RestoreKind;
+  const MemoryFileSystem::Snapshot old_disk = file_system_->TakeSnapshot();
+  if (kind == kFiles) {
+    file_system_->RestoreFiles(snapshot);
+  } else if (kind == kOverwrittenFiles) {
+    file_system_->OverwriteFiles(snapshot);
+  } else {
+    file_system_->Restore(snapshot);
+  }
+  if (kind == kDeclaredBlocks)
+    COFLOW_CHECK(file_system_->Remove(kDirectoryIdFileName) && file_system_->SyncDirectory());
+  if (disk_observer_ == nullptr) return;
+  const bool keeps_id =
+      kind == kUndeclaredBlocks ||
+      (kind == kOverwrittenFiles && LoadDirectoryId(*file_system_).value().has_value());
+  disk_observer_->HandleDiskReplacement(id_, old_disk, keeps_id);
+}
+
+void SimulatedHost::WipeDisk() {
+  RestoreDisk(MemoryFileSystem().TakeSnapshot(), RestoreKind::kFiles);
 }
 
 void SimulatedHost::SetMembership(std::shared_ptr<const Membership> membership) {
@@ -302,11 +327,9 @@ void SimulatedHost::SkipStolenPeriod() {
 }
 
 bool SimulatedHost::ChargeCpuTime(const SimulatedDatagram& datagram) {
-  const Duration cost = options_.datagram_cpu_time +
-                        Duration(static_cast<int64_t>(options_.byte_cpu_ns * datagram.size));
-  if (cost == Duration::zero() || id_ < options_.first_slow_host || id_ > options_.last_slow_host) {
-    return false;
-  }
+  const Duration cost(static_cast<int64_t>(
+      cpu_factor_ * (options_.datagram_cpu_time.count() + options_.byte_cpu_ns * datagram.size)));
+  if (cost == Duration::zero()) return false;
   cpu_time_ += cost;
   cpu_free_time_ = std::max(cpu_free_time_, queue_.GetTime()) + cost;
   next_poll_time_ = std::max(next_poll_time_, cpu_free_time_);

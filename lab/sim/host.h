@@ -5,6 +5,7 @@
 #include "client/admission_gate.h"
 #include "client/session.h"
 #include "core/node.h"
+#include "harness/faults.h"
 #include "harness/random.h"
 #include "sim/cluster_options.h"
 #include "store/memory_file_system.h"
@@ -26,11 +27,15 @@ struct ReplyLog {
   }
 };
 
-// How a snapshot returns to a host's disk.
-enum class RestoreKind : uint8_t {
-  kFiles,             // As with `cp -a` or `tar`. The directory gets a new id.
-  kDeclaredBlocks,    // A disk image, after which the operator deletes `directory_id`.
-  kUndeclaredBlocks,  // A disk image alone. The directory keeps the id that it had then.
+// Is told after a fault has changed a disk. `old_disk` is that disk as it was before.
+class DiskObserver {
+ public:
+  virtual void HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
+                                     bool is_undeclared_rollback) = 0;
+  virtual void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) = 0;
+
+ protected:
+  ~DiskObserver() = default;
 };
 
 class SimulatedHost final : private Environment, private SessionTransport, private FabricEndpoint {
@@ -63,6 +68,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Result<> Start();
   void Pause() { is_paused_ = true; }
   void Resume();
+  // The daemon pays this multiple of the CPU costs in SimulatedClusterOptions from now on.
+  void SetCpuFactor(double factor) { cpu_factor_ = factor; }
   // Exchanges the daemon and its disk with those of a second machine that has this host's id, and
   // at first an empty disk and no daemon. The other machine is paused, and loses its datagrams.
   void SwapMachine();
@@ -77,6 +84,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void Wake();
 
   [[nodiscard]] bool IsRunning() const { return node_ != nullptr; }
+  [[nodiscard]] bool IsPaused() const { return is_paused_; }
   [[nodiscard]] bool IsClientRunning() const { return session_ != nullptr; }
   [[nodiscard]] BootId GetBootId() const { return boot_id_; }
   // The sequence number for this host's next datagram to `destination`.
@@ -93,8 +101,10 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void SetUnreleasedConfirmed(bool is_confirmed) { is_unreleased_confirmed_ = is_confirmed; }
   // Restore and Wipe require a stopped daemon.
   MemoryFileSystem& GetFileSystem() { return *file_system_; }
-  // Requires a stopped daemon.
+  // These two require a stopped daemon.
   void RestoreDisk(const MemoryFileSystem::Snapshot& snapshot, RestoreKind kind);
+  void WipeDisk();
+  void SetDiskObserver(DiskObserver* observer) { disk_observer_ = observer; }
   // As of the last Start; 0 without a store.
   [[nodiscard]] DirectoryId GetDirectoryId() const { return directory_id_; }
   // Null unless the daemon runs with StoreKind::kDisk.
@@ -169,6 +179,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Time next_poll_time_;
   Time cpu_free_time_;  // When the work that the daemon has started is done.
   Duration cpu_time_{};
+  double cpu_factor_ = 1;
   Alarm wake_alarm_;
   Alarm node_alarm_;
   SimulatedDatagram* reserved_datagram_ = nullptr;
@@ -178,6 +189,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   uint64_t socket_buffer_bytes_ = 0;
   std::vector<PendingRequest> pending_requests_;
   std::shared_ptr<MemoryFileSystem> file_system_ = std::make_shared<MemoryFileSystem>();
+  DiskObserver* disk_observer_ = nullptr;
   DiskModel disk_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Node> node_;

@@ -57,7 +57,7 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional
   // A lost host can leave an owner without facts short of a quorum, until it returns.
   if (metrics.witness_facts == 0) metrics.witnessed_hosts = 0;
   // For the same reason, a host that has been added or has restarted may not catch up.
-  if (HasFaultSince(now)) metrics.catching_up = 0;
+  if (scenario_.HasFaultBetween(now, now)) metrics.catching_up = 0;
   if (CountDrainWork(metrics) > 0) {
     violations_.Add(
         "progress",
@@ -66,24 +66,18 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional
                     hosts.front(), metrics.witnessed_hosts, metrics.required_copies,
                     metrics.catching_up, ToSeconds(now.time_since_epoch())));
   }
-  RemoveHosts({hosts.front()}, scenario_.declares_every_removal || !is_drained ||
-                                   HasFaultSince(*expiry - MembershipChange::kDrainTimeout));
+  RemoveHosts({hosts.front()},
+              scenario_.declares_every_removal || !is_drained ||
+                  scenario_.HasFaultBetween(*expiry - MembershipChange::kDrainTimeout, now));
   const Duration delay =
       is_drained ? Duration{} : RepairLimits{}.host_loss_timeout + scenario_.repair_time;
   cluster_.GetQueue().Schedule(now + delay, [=, this] { DrainHosts(hosts.subspan(1)); });
 }
 
-bool MembershipOperator::HasFaultSince(Time start_time) const {
-  return std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
-    return Time(fault.start) <= cluster_.GetTime() &&
-           start_time < Time(fault.start + fault.duration);
-  });
-}
-
 void MembershipOperator::RemoveHosts(const std::vector<HostId>& hosts, bool is_declared) {
   for (const HostId host : hosts) {
     cluster_.GetHost(host).Kill();
-    cluster_.GetHost(host).GetFileSystem().Wipe();
+    cluster_.GetHost(host).WipeDisk();
   }
   is_declared ? cluster_.SetMembers(hosts, false) : cluster_.OmitMembers(hosts);
 }

@@ -20,7 +20,6 @@ class MembershipOperator {
   // Drains the first of `hosts`, removes it, and goes on with the others.
   void DrainHosts(std::span<const HostId> hosts, std::optional<Time> expiry = std::nullopt);
   void RemoveHosts(const std::vector<HostId>& hosts, bool is_declared = true);
-  [[nodiscard]] bool HasFaultSince(Time start_time) const;
 
   SimulatedCluster& cluster_;
   const Scenario& scenario_;

@@ -22,6 +22,8 @@ constexpr int kMaxGatherCount = 48;
 // A coflow that starts this long after the last heal must complete.
 constexpr Duration kMaxDrawnTimeout = 8s;
 constexpr Duration kRecoveryTime = 1500ms;
+// The same if an operator has to act.
+constexpr Duration kRemedyTime = 40s;
 // The same after the audit, by when even small tables must have room again.
 constexpr Duration kTableRecoveryTime = 400s;
 
@@ -486,7 +488,7 @@ void ReplaceFaultsWithPowerLosses(Scenario& scenario, Sampler& sampler) {
 }
 
 // Each crash, pause or disk fault becomes a disk loss. Half of the hosts also lose their disks
-// together, just before the audit.
+// together, and the audit follows at once or up to a copy_retention later.
 void AddDiskLosses(Scenario& scenario, Sampler& sampler) {
   using enum FaultKind;
   for (Fault& fault : scenario.faults) {
@@ -502,15 +504,45 @@ void AddDiskLosses(Scenario& scenario, Sampler& sampler) {
         kind == kOldDisk ? Duration(sampler.DrawIndex(kArrivalPeriod.count())) : end - 1us;
     scenario.faults.push_back({kind, start, end - start, {static_cast<HostId>(host)}});
   }
+  const Duration delay = sampler.DrawIndex(2) == 0
+                             ? 0s
+                             : ToDuration(sampler.DrawLogUniform(
+                                   0.1, 1.5 * ToSeconds(scenario.cluster.node.copy_retention)));
+  scenario.audit_time += delay;
+  scenario.scripted_coflows.back().start += delay;
+  // The coflow that follows the first phase may precede a remedy, so a copy of it follows that.
+  std::vector<ScriptedCoflow>& coflows = scenario.scripted_coflows;
+  ScriptedCoflow later_coflow = *(coflows.end() - 2);
+  later_coflow.start = scenario.last_heal + kRemedyTime;
+  coflows.insert(coflows.end() - 1, std::move(later_coflow));
+}
+
+// An undeclared rollback among several disk faults is beyond the fault model, so few seeds have it.
+void DrawRestoresAndOperator(Scenario& scenario, Sampler& sampler) {
+  const bool has_undeclared_rollbacks =
+      scenario.fault_mix != FaultMix::kManyDisks || sampler.DrawIndex(5) == 0;
+  for (Fault& fault : scenario.faults)
+    fault.restore_kind = DrawRestoreKind(sampler, has_undeclared_rollbacks);
+  scenario.has_early_operator = sampler.DrawIndex(4) == 0;
 }
 
 }  // namespace
+
+// The snapshot that an old disk begins with disturbs nothing.
+bool Scenario::HasFaultBetween(Time start_time, Time end_time) const {
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    const Time heal_time(fault.start + fault.duration);
+    return (DisruptsAtBegin(fault.kind) ? Time(fault.start) : heal_time) <= end_time &&
+           start_time <= heal_time;
+  });
+}
 
 Scenario GenerateScenario(uint64_t seed, FaultMix fault_mix) {
   Scenario scenario = ScenarioGenerator(seed, fault_mix).Generate();
   Sampler sampler(seed);
   if (fault_mix == FaultMix::kPowerLoss) ReplaceFaultsWithPowerLosses(scenario, sampler);
   if (fault_mix == FaultMix::kManyDisks) AddDiskLosses(scenario, sampler);
+  DrawRestoresAndOperator(scenario, sampler);
   AddJobFaults(scenario, seed);
   return scenario;
 }

@@ -71,8 +71,7 @@ enum class FaultMix : uint8_t {
   // Disks are slow, and all hosts lose power at once, again and again. No copy in memory survives,
   // so only what was synced in time does.
   kPowerLoss,
-  // Beyond the fault model: several hosts lose their disks at once. Requests may then fail, and
-  // statuses and releases may be forgotten, but no job may get wrong bytes.
+  // Several hosts lose their disks at once. Requests may then fail, but no answer may be wrong.
   kManyDisks,
   // Some faults last up to 100 s, which is longer than the protocol's timeouts. Some clusters have
   // only two hosts.
@@ -108,6 +107,9 @@ struct Scenario {
   Duration repair_time{};  // The limit for rebuilding a lost copy.
   // The share of the datagrams that arrive again later, of those sent before last_heal.
   double replay_share = 0;
+  bool has_early_operator = false;  // See RecoveryOperatorOptions.
+
+  [[nodiscard]] bool HasFaultBetween(Time start_time, Time end_time) const;
 };
 
 Scenario GenerateScenario(uint64_t seed, FaultMix fault_mix = FaultMix::kStandard);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/recovery_operator.h"
 #include "wire/key.h"
 
 namespace coflow {
@@ -188,6 +189,7 @@ void ScriptedJob::FinishStep(Task& task) {
   task.steps.pop_front();
   task.failure_count = 0;
   task.is_retry = false;
+  task.has_unknown_outcome = false;
   if (!task.steps.empty()) return ScheduleStep(task, cluster_.GetTime() + task.steps.front().delay);
   task.state = TaskState::kFinished;
   --unfinished_task_count_;
@@ -242,15 +244,19 @@ ClientRequest ScriptedJob::MakeRequest(const Task& task) {
   return ReleaseRequest{spec, flow_ids};
 }
 
-std::set<FlowId> ScriptedJob::ListUnreleasedFlows(const Task& task) {
+std::set<FlowId> ScriptedJob::ListFlows(const Task& task) {
   const ScriptedStep& step = task.steps.front();
   std::set<FlowId> flow_ids;
   for (const ExpectedFlow& flow : task.coflow.script.options.flows) {
-    if (flow.receiver == step.host && step.flow_id.value_or(flow.id) == flow.id &&
-        !task.coflow.released_flows.contains(flow.id)) {
+    if (flow.receiver == step.host && step.flow_id.value_or(flow.id) == flow.id)
       flow_ids.insert(flow.id);
-    }
   }
+  return flow_ids;
+}
+
+std::set<FlowId> ScriptedJob::ListUnreleasedFlows(const Task& task) {
+  std::set<FlowId> flow_ids = ListFlows(task);
+  std::erase_if(flow_ids, [&](FlowId id) { return task.coflow.released_flows.contains(id); });
   return flow_ids;
 }
 
@@ -282,7 +288,7 @@ void ScriptedJob::IssueStep(Task& task) {
   if (step.action == Action::kOpen) {
     event.value = checked_trace_.coflows[event.coflow].GetDeadline().count();
   }
-  if (step.action == Action::kRelease) task.coflow.released_flows.merge(ListUnreleasedFlows(task));
+  if (step.action == Action::kRelease) task.coflow.released_flows.merge(ListFlows(task));
   if (step.action == Action::kSend) CreateSource(task);
   sink_.Record(event);
   host.Submit(MakeRequest(task),
@@ -332,22 +338,43 @@ void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
     event.SetFlagIf(kWrongResultFlag, task.coflow.was_move_refused && task.coflow.has_seen_move);
   }
 
+  if (step.action == Action::kRelease && event.error && event.error != ErrorCode::kUnavailable) {
+    for (const FlowId id : ListFlows(task)) task.coflow.released_flows.extract(id);
+  }
+  event.SetFlagIf(kAnyStatusFlag, step.action == Action::kRead && task.AllowsUnknownStatus());
+
   // A read of nothing but released flows is expected to fail.
   const bool expects_error = step.action == Action::kRead && ListUnreleasedFlows(task).empty();
-  if (!expects_error && NeedsRetry(step.action, spec, event.error))
+  if (!expects_error && NeedsRetry(step.action, spec, event.error)) {
+    // The request must work after the remedy, so the job waits for that.
+    const auto* error = std::get_if<Error>(&reply);
+    if (error != nullptr && NamesRemedy(*error)) task.failure_count = 0;
     is_last_reply = !RetryStep(task);
-  event.SetFlagIf(kFinalFlag, (is_last_reply && !expects_error) ||
-                                  (event.kind == EventKind::kUpdate && event.error));
+  }
+  event.SetFlagIf(kFinalFlag,
+                  (is_last_reply && (!expects_error || event.error == ErrorCode::kDataLoss)) ||
+                      (event.kind == EventKind::kUpdate && event.error));
   sink_.Record(event);
   if (!is_last_reply) return;
-  if (step.action != Action::kRead || step.flow_id || expects_error || !event.error) {
-    return FinishStep(task);
+  if (step.action != Action::kRead || !event.error) return FinishStep(task);
+  NarrowFailedRead(task, *event.error);
+}
+
+void ScriptedJob::NarrowFailedRead(Task& task, ErrorCode error) {
+  const ScriptedStep& step = task.steps.front();
+  // Quarantined flows are readable only with allow_unknown_status.
+  if (error == ErrorCode::kOutcomeUnknown && !task.AllowsUnknownStatus()) {
+    task.has_unknown_outcome = true;
+    task.failure_count = kMaxFailureCount - 1;
+    return ScheduleStep(task, cluster_.GetTime());
   }
+  if (step.flow_id || ListUnreleasedFlows(task).empty()) return FinishStep(task);
   // Only reads of single flows show which ones are lost.
   task.state = TaskState::kWaitingForChildren;
   for (const FlowId flow_id : ListUnreleasedFlows(task)) {
     Task& child = AddTask(task.coflow, {{Action::kRead, step.host, 0s, flow_id}});
     child.has_read = true;
+    child.has_unknown_outcome = task.has_unknown_outcome;
     child.failure_count = kMaxFailureCount - 1;
     child.parent = &task;
     ++task.child_count;
@@ -377,7 +404,6 @@ void ScriptedJob::VerifyFlows(const Task& task, const FlowData& data, Event& res
   result.status = data.status;
   result.value = checksums.size();
   result.SetFlagIf(kRereadFlag, task.has_read);
-  result.SetFlagIf(kAnyStatusFlag, task.AllowsUnknownStatus());
   std::set<FlowId> absent_flows = ListUnreleasedFlows(task);
   for (const auto& [flow_id, checksum] : checksums) {
     absent_flows.erase(flow_id);

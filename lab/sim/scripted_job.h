@@ -36,7 +36,8 @@ class ScriptedJob final : public SimulatedJob {
     bool was_move_refused = false;  // With kConflict, which says that nothing was moved.
     bool has_seen_move = false;     // In the error of a request to the old receiver.
     CoflowSpec spec;
-    std::set<FlowId> released_flows;  // Whether or not the release has succeeded.
+    // Once for each release that may have had an effect.
+    std::multiset<FlowId> released_flows;
   };
   enum class TaskState : uint8_t { kScheduled, kDeferred, kIssued, kWaitingForChildren, kFinished };
   // Steps on one host. Each one's delay counts from the last reply to the one before.
@@ -48,12 +49,14 @@ class ScriptedJob final : public SimulatedJob {
     int failure_count = 0;  // Of the current step.
     bool is_retry = false;
     bool has_read = false;
-    Task* parent = nullptr;  // Its current step ends when its last child has finished.
+    bool has_unknown_outcome = false;  // The current step, a read, has failed with that error.
+    Task* parent = nullptr;            // Its current step ends when its last child has finished.
     size_t child_count = 0;
     std::shared_ptr<JobSource> source;  // Of the current Send.
 
     [[nodiscard]] bool AllowsUnknownStatus() const {
-      return coflow.script.allows_unknown_status && (failure_count > 0 || has_read);
+      return has_unknown_outcome ||
+             (coflow.script.allows_unknown_status && (failure_count > 0 || has_read));
     }
   };
 
@@ -65,11 +68,14 @@ class ScriptedJob final : public SimulatedJob {
   // Repeats the step after the last heal. Returns false if it has failed too often.
   bool RetryStep(Task& task);
   void FinishStep(Task& task);
+  // Goes on after the last attempt of a read has failed.
+  void NarrowFailedRead(Task& task, ErrorCode error);
   void CreateSource(Task& task);
   void HandleReply(Task& task, const NodeReply& reply);
   // Compares the flows with what was sent, and fills in `result`.
   void VerifyFlows(const Task& task, const FlowData& data, Event& result);
   [[nodiscard]] static ClientRequest MakeRequest(const Task& task);
+  [[nodiscard]] static std::set<FlowId> ListFlows(const Task& task);
   [[nodiscard]] static std::set<FlowId> ListUnreleasedFlows(const Task& task);
   [[nodiscard]] Event MakeEvent(const Task& task, EventKind kind) const;
 

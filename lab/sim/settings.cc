@@ -58,6 +58,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       {"byte_cpu_ns", &cluster.byte_cpu_ns, 0, 1e6},
       {"first_slow_host", &cluster.first_slow_host, 0, kUnknownHost},
       {"last_slow_host", &cluster.last_slow_host, 0, kUnknownHost},
+      {"slow_cpu_factor", &cluster.slow_cpu_factor, 0, 1e6},
       {"sync_latency_us", &cluster.disk.sync_latency},
       {"disk_bytes_per_second", &cluster.disk.bytes_per_second, 1e3, 1e12},
   };
