@@ -62,7 +62,7 @@ Result<ClusterConfig> BuildTestConfig(const LocalClusterOptions& options,
   while (ports.size() < port_count) ports.push_back(options.base_port + ports.size());
 
   ClusterConfig config;
-  config.last_initial_host_id = static_cast<HostId>(options.host_count - 1);
+  config.node.allow_single_copy = options.host_count == 1;
   config.link_mbps = options.link_mbps;
   config.node.mtu = options.mtu;
   config.node.port_buffer_bytes = options.port_buffer_bytes;

@@ -196,6 +196,21 @@ struct LocalCluster::Impl {
     return {};
   }
 
+  // A new host needs a response from every other, so a fault must not precede its first catch-up.
+  Result<> WaitForHistory(HostId host) const {
+    for (const Time deadline = Clock::now() + kStartTimeout;;) {
+      const auto info = CallDaemon(GetSocketPath(host), AdminCommand::kGetInfo);
+      if (!info) return tl::unexpected(info.error());
+      const std::string state = info->value("/history/state"_json_pointer, "");
+      if (state != "starting" && state != "needs_init") return {};
+      if (Clock::now() >= deadline) {
+        return MakeError(ErrorCode::kUnavailable, "host {} has not caught up within 120 s: {}",
+                         host, info->at("history").at("message").get<std::string>());
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+  }
+
   void StopDaemons(std::span<const HostId> stopped_hosts, int signal_number) const {
     for (const HostId host : stopped_hosts) {
       GetProcess(host)->SendSignal(signal_number);
@@ -304,6 +319,9 @@ struct LocalCluster::Impl {
     }
     for (const HostId host : options.hosts) {
       if (result) result = WaitUntilReady(host);
+    }
+    for (const HostId host : options.hosts) {
+      if (result && hosts.size() == all_hosts.size()) result = WaitForHistory(host);
     }
     return result;
   }

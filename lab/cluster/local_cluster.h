@@ -50,7 +50,8 @@ struct StampLog {
 // Thread-safe, except for concurrent operations on one host.
 class LocalCluster {
  public:
-  // Returns once every daemon accepts clients.
+  // Returns once every daemon accepts clients and, if all hosts are local, has caught up or needs
+  // `coflow recover`.
   static Result<std::unique_ptr<LocalCluster>> Start(const LocalClusterOptions& options);
   // Controls the detached daemons that Start left in `directory`.
   static Result<std::unique_ptr<LocalCluster>> Attach(const std::filesystem::path& directory);

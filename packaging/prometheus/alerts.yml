@@ -63,6 +63,40 @@ groups:
         annotations:
           summary: Both copies of a stored flow are lost. Its job must compute it again.
 
+      - alert: CoflowNeedsInit
+        expr: coflow_needs_init == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A host with an empty data directory waits for silent hosts. Run `coflow doctor` there.
+
+      - alert: CoflowQuorumLost
+        expr: coflow_needs_recovery == 1 unless coflow_conflicting_histories == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The host has no quorum. Start its witnesses, or run `coflow recover` if their disks are lost.
+
+      - alert: CoflowHistoriesConflict
+        expr: coflow_conflicting_histories == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The host has two histories, and serves no stored coflow. Run `coflow doctor` there.
+
+      - alert: CoflowQuarantine
+        expr: coflow_quarantined_coflows > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Reads of some coflows fail with outcome_unknown. Run `coflow doctor` on the host.
+
+      - alert: CoflowOrphans
+        expr: coflow_orphaned_flows > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Flows without a manifest will be erased after orphan_retention. Run `coflow orphans list`.
+
       - alert: CoflowRedundancyReduced
         expr: coflow_unrepaired_flows + coflow_lagging_witnesses + coflow_catching_up > 0
         for: 15m

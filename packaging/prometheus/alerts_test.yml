@@ -179,3 +179,49 @@ tests:
           - exp_labels: {severity: warning, instance: bad}
             exp_annotations:
               summary: Stored coflows may not survive the loss of another host. Run `coflow doctor`.
+
+  - name: hosts that need an operator
+    interval: 1m
+    input_series:
+      - {series: 'coflow_needs_init{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_needs_init{instance="new"}', values: 1+0x30}
+      - {series: 'coflow_needs_recovery{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_needs_recovery{instance="isolated"}', values: 1+0x30}
+      - {series: 'coflow_conflicting_histories{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_conflicting_histories{instance="split"}', values: 1+0x30}
+      - {series: 'coflow_quarantined_coflows{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_quarantined_coflows{instance="recovered"}', values: 1+0x30}
+      - {series: 'coflow_orphaned_flows{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_orphaned_flows{instance="holder"}', values: 1+0x30}
+      - {series: 'coflow_needs_recovery{instance="split"}', values: 1+0x30}
+    alert_rule_test:
+      - alertname: CoflowNeedsInit
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: new}
+            exp_annotations:
+              summary: A host with an empty data directory waits for silent hosts. Run `coflow doctor` there.
+      - alertname: CoflowQuorumLost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: isolated}
+            exp_annotations:
+              summary: The host has no quorum. Start its witnesses, or run `coflow recover` if their disks are lost.
+      - alertname: CoflowHistoriesConflict
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: split}
+            exp_annotations:
+              summary: The host has two histories, and serves no stored coflow. Run `coflow doctor` there.
+      - alertname: CoflowQuarantine
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: recovered}
+            exp_annotations:
+              summary: Reads of some coflows fail with outcome_unknown. Run `coflow doctor` on the host.
+      - alertname: CoflowOrphans
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: holder}
+            exp_annotations:
+              summary: Flows without a manifest will be erased after orphan_retention. Run `coflow orphans list`.

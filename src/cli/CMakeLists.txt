@@ -11,7 +11,7 @@ add_library(coflow_cli STATIC ${support_sources})
 target_compile_options(coflow_cli PRIVATE -fno-lto)
 target_link_libraries(coflow_cli PUBLIC coflow_base absl::time CLI11::CLI11
   nlohmann_json::nlohmann_json Threads::Threads)
-foreach(component client config net ipc doctor)
+foreach(component client config net ipc doctor store)
   target_link_libraries(coflow_cli PUBLIC $<TARGET_NAME_IF_EXISTS:coflow_${component}>)
 endforeach()
 

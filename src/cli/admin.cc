@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "cli/connection.h"
 
 namespace coflow {
 
@@ -30,6 +29,18 @@ Result<nlohmann::json> GetConfirmedInfo(AdminClient& admin) {
     if (node.at("unrepaired_flows") == 0 && node.at("lagging_witnesses") == 0) return info;
     std::this_thread::sleep_for(kConfirmationPollInterval);
   }
+}
+
+std::vector<HostInfo> ParseHosts(const nlohmann::json& listing) {
+  std::vector<HostInfo> hosts;
+  for (const auto& host : listing.at("hosts")) hosts.push_back({host.at("id"), host.at("name")});
+  return hosts;
+}
+
+Result<HostNames> LoadHostNames(AdminClient& admin) {
+  return ExecuteAdmin(admin, AdminCommand::kListHosts).map([](const nlohmann::json& listing) {
+    return HostNames(ParseHosts(listing));
+  });
 }
 
 void DaemonCommand::AddOptions(CLI::App& app) { AddSocketOption(app, socket_path_); }

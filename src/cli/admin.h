@@ -1,7 +1,7 @@
 // Administrative requests to the local daemon, with parsed results.
 #pragma once
 
-#include "cli/command.h"
+#include "cli/connection.h"
 #include "client/admin_client.h"
 
 namespace coflow {
@@ -12,6 +12,10 @@ Result<nlohmann::json> ExecuteAdmin(AdminClient& admin, AdminCommand command,
 // The result of AdminCommand::kGetInfo, in which the repair gauges count every loss before the
 // call.
 Result<nlohmann::json> GetConfirmedInfo(AdminClient& admin);
+
+// From the result of AdminCommand::kListHosts.
+std::vector<HostInfo> ParseHosts(const nlohmann::json& listing);
+Result<HostNames> LoadHostNames(AdminClient& admin);
 
 // A command that acts on the daemon itself.
 class DaemonCommand : public Command {

@@ -55,8 +55,7 @@ class DoctorCommand final : public DaemonCommand {
     const auto listing =
         ExecuteAdmin(admin, AdminCommand::kListHosts, {{"with_configuration", true}});
     if (!listing) return tl::unexpected(listing.error());
-    std::vector<HostInfo> hosts;
-    for (const auto& host : listing->at("hosts")) hosts.push_back({host.at("id"), host.at("name")});
+    std::vector<HostInfo> hosts = ParseHosts(*listing);
     const HostNames names(hosts);
     if (!cluster_file_.empty()) {
       const auto local = ExecuteAdmin(admin, AdminCommand::kProbe, ProbeRequest{});
@@ -82,6 +81,7 @@ class DoctorCommand final : public DaemonCommand {
       return MakeError(ErrorCode::kInvalidArgument, "--timeout must be positive, got 0");
     }
     std::vector<Finding> findings = CheckDaemon(info);
+    std::ranges::copy(CheckDurability(info), std::back_inserter(findings));
     std::ranges::copy(CheckNetwork(info), std::back_inserter(findings));
     const auto peers = SelectPeers(admin, info.at("host_id"), findings);
     if (!peers) return tl::unexpected(peers.error());
@@ -105,7 +105,7 @@ class DoctorCommand final : public DaemonCommand {
 
 const CommandRegistrar<DoctorCommand> kDoctor(
     "doctor", CommandGroup::kInspection,
-    "Check peers, keys, MTU, DSCP, socket buffers and the disk");
+    "Check the quorum, peers, keys, MTU, DSCP, buffers and the disk");
 
 }  // namespace
 }  // namespace coflow

@@ -26,6 +26,7 @@ struct HeldWork {
   uint64_t witnessed_hosts = 0;
   uint64_t catching_up = 0;  // Until then, the host does not know what it holds.
   uint64_t running_gathers = 0;
+  uint64_t orphaned_flows = 0;  // Included in the coflows and the copies.
   uint64_t unanswered_calls = 0;
   bool awaits_gathers = true;
 
@@ -40,17 +41,20 @@ struct HeldWork {
     return fmt::format(
         "leads {} and {}, announces {}, receives {} ({}), sends {}, holds second copies of {}, is "
         "a "
-        "witness of {}, runs {}",
+        "witness of {}, runs {}{}",
         DescribeCount(running_lead_coflows, "coflow"), DescribeCount(running_gathers, "gather"),
         DescribeCount(unrecorded_outcomes, "outcome"), inbound_coflows, FormatSize(stored_bytes),
         sending_coflows, DescribeCount(required_copies, "flow"),
-        DescribeCount(witnessed_hosts, "host"), DescribeCount(unanswered_calls, "call"));
+        DescribeCount(witnessed_hosts, "host"), DescribeCount(unanswered_calls, "call"),
+        orphaned_flows == 0 ? ""
+                            : fmt::format(", keeps {} (see `coflow orphans`)",
+                                          DescribeCount(orphaned_flows, "orphan")));
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldWork, running_lead_coflows, unrecorded_outcomes,
-                                   inbound_coflows, outbound_coflows, sending_coflows,
-                                   required_copies, stored_bytes, witnessed_hosts, catching_up,
-                                   running_gathers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeldWork, running_lead_coflows, unrecorded_outcomes,
+                                                inbound_coflows, outbound_coflows, sending_coflows,
+                                                required_copies, stored_bytes, witnessed_hosts,
+                                                catching_up, running_gathers, orphaned_flows)
 
 class DrainCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {

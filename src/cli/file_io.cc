@@ -54,19 +54,31 @@ ssize_t ReadAll(int descriptor, MutableBytes buffer, int cancel_event = -1) {
   return static_cast<ssize_t>(size);
 }
 
+class FlowReaderPayload final : public Payload {
+ public:
+  explicit FlowReaderPayload(const FlowReader& flow) : flow_(flow) {}
+  [[nodiscard]] uint64_t GetSize() const override { return flow_.GetSize(); }
+  Result<> Read(uint64_t offset, MutableBytes destination) const override {
+    return flow_.ReadBytes(offset, destination);
+  }
+
+ private:
+  const FlowReader& flow_;
+};
+
 // Calls `consume` for each chunk of the flow, until it returns false.
-Result<bool> VisitChunks(const FlowReader& flow, const std::function<bool(Bytes)>& consume) {
+Result<bool> VisitChunks(const Payload& flow, const std::function<bool(Bytes)>& consume) {
   std::vector<std::byte> chunk;
   for (uint64_t offset = 0; offset < flow.GetSize(); offset += chunk.size()) {
     chunk.resize(std::min<uint64_t>(flow.GetSize() - offset, kChunkBytes));
-    if (auto read = flow.ReadBytes(offset, chunk); !read) return tl::unexpected(read.error());
+    if (auto read = flow.Read(offset, chunk); !read) return tl::unexpected(read.error());
     if (!consume(chunk)) return false;
   }
   return true;
 }
 
 // Succeeds if `path` is a regular file that holds exactly the flow's bytes, and syncs it.
-Result<> AdoptExistingFile(const std::filesystem::path& path, const FlowReader& flow) {
+Result<> AdoptExistingFile(const std::filesystem::path& path, const Payload& flow) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
   const absl::Cleanup closer = [&] { descriptor >= 0 && close(descriptor); };
   struct stat status {};
@@ -180,6 +192,10 @@ Result<> WriteOutputFile(const std::filesystem::path& path, Bytes bytes, bool ov
 
 Result<> WriteOutputFile(const std::filesystem::path& path, const FlowReader& flow,
                          bool overwrite) {
+  return WriteOutputFile(path, FlowReaderPayload(flow), overwrite);
+}
+
+Result<> WriteOutputFile(const std::filesystem::path& path, const Payload& flow, bool overwrite) {
   const std::filesystem::path temporary_path =
       path.parent_path() / fmt::format(".coflow-{}-{:08x}.tmp", getpid(), std::random_device()());
   const int descriptor =

@@ -30,6 +30,8 @@ Result<> CreateOutputDirectory(const std::filesystem::path& directory);
 // SyncDirectory.
 Result<> WriteOutputFile(const std::filesystem::path& path, Bytes bytes, bool overwrite);
 Result<> WriteOutputFile(const std::filesystem::path& path, const FlowReader& flow, bool overwrite);
+// Each pass reads `flow` in order, at most 1 MiB at a time.
+Result<> WriteOutputFile(const std::filesystem::path& path, const Payload& flow, bool overwrite);
 Result<> SyncDirectory(const std::filesystem::path& directory);
 
 }  // namespace coflow

@@ -93,9 +93,6 @@ std::shared_ptr<const Membership> BuildMembership(const ClusterConfig& config) {
   }
   membership->share_weights = config.share_weights;
   membership->removed_hosts = config.removed_host_ids;
-  membership->may_have_grown =
-      config.last_initial_host_id == kUnknownHost ||
-      membership->link_mbps.size() > config.last_initial_host_id + size_t{1};
   return membership;
 }
 

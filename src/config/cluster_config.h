@@ -40,8 +40,6 @@ struct ShapingConfig {
 
 struct ClusterConfig {
   std::string key_file = "cluster.key";
-  // Hosts with higher ids were added after the cluster's first start. kUnknownHost: not stated.
-  HostId last_initial_host_id = kUnknownHost;
   std::set<HostId> removed_host_ids;  // See Membership::removed_hosts.
   // Defaults for the hosts.
   std::string bind_address;

@@ -64,7 +64,8 @@ void VisitHostFields(auto& host, auto& visit) {
 
 void VisitTopLevelFields(auto& config, auto& visit) {
   visit("key_file", config.key_file, Path{});
-  visit("last_initial_host_id", config.last_initial_host_id, kHostId);
+  HostId unused_host_id = 0;  // Cluster files of 0.6.0 have this key.
+  visit("last_initial_host_id", unused_host_id, kHostId);
   visit("removed_host_ids", config.removed_host_ids, kHostId);
   VisitInheritedFields(config, visit);
   visit("io_threads", config.io_thread_count, Range<uint32_t>{0, 2});
@@ -81,6 +82,8 @@ void VisitTopLevelFields(auto& config, auto& visit) {
   visit("retry_period", node.retry_period, kRetention);
   visit("missed_retention", node.missed_retention, kRetention);
   visit("copy_retention", node.copy_retention, kRetention);
+  visit("orphan_retention", node.orphan_retention, kRetention);
+  visit("allow_single_copy", node.allow_single_copy, Flag{});
   visit("host_loss_timeout", node.host_loss_timeout, kRetention);
   visit("outcome_timeout", node.outcome_timeout, kRetention);
 }

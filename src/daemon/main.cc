@@ -32,10 +32,6 @@ int RunDaemon(int argc, char** argv) {
   app.add_option("--drain-timeout-ms", drain_timeout_ms,
                  "How long a stop waits for running calls and gathers")
       ->capture_default_str();
-  app.add_flag("--confirm-rollback", options.is_rollback_confirmed,
-               "Deliver the flows that were received after a rollback to 0.3.0");
-  app.add_flag("--confirm-unreleased", options.is_unreleased_confirmed,
-               "Deliver the flows that a restored data directory of 0.3.0 lacked");
   app.add_option("--log-level", log_level, "The least severe level that is logged")
       ->check(CLI::IsMember({"info", "warning", "error"}))
       ->capture_default_str();

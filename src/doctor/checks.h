@@ -34,6 +34,10 @@ Finding CheckClusterFile(const std::string& path, const nlohmann::json& listing,
 // The daemon's state and socket buffers, from the result of AdminCommand::kGetInfo.
 std::vector<Finding> CheckDaemon(const nlohmann::json& info);
 
+// Whether the host needs an operator: its history, its quarantine and its orphans; from the same
+// result.
+std::vector<Finding> CheckDurability(const nlohmann::json& info);
+
 // What the host's network stack and its peers' releases do to the node; from the same result.
 std::vector<Finding> CheckNetwork(const nlohmann::json& info);
 

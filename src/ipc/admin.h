@@ -1,4 +1,4 @@
-// Administrative requests. Arguments and results are JSON objects.
+// Administrative requests. Arguments and results are JSON objects, but for kReadOrphan's result.
 #pragma once
 
 #include "coflow/types.h"
@@ -15,7 +15,8 @@ enum class AdminCommand : uint8_t {
   // "client_count", "wakeups"}, "iteration_seconds" and "iteration_cpu_seconds":
   // {"upper_bounds", "counts"}}.
   // It also has "services": [{"name", "owner_uid", ...}], of which only root and the daemon's user
-  // see those of other users.
+  // see those of other users; "directory_id" (hexadecimal, or null without a data directory); and
+  // "history": {"state", "message", "missing_hosts"} (see HistoryStatus).
   kGetInfo,
   // Result: {"hosts": [{"id", "name"}]}. If root or the daemon's user sets the argument
   // "with_configuration", it also has "configuration", the loaded settings as a cluster file, and
@@ -41,7 +42,23 @@ enum class AdminCommand : uint8_t {
   kListOutcomes,
   // See Node::ConfirmPeers.
   kConfirmPeers,
+  // See Node::InitializeHistory. The reply follows its end.
+  kInitializeHistory,
+  // The same for Node::RecoverHistory. Argument: "assume_current". Result: RecoverySummary.
+  kRecoverHistory,
+  // One page, which is empty at the end. Optional argument: "after", the last "copy" of the
+  // previous
+  // page. Result: {"orphans": [{"copy": CopyId, "spec", "size", "cause", "time_left_ns"}]}.
+  kListOrphans,
+  // Arguments: "copy", "offset", and a "size" of at most kMaxOrphanReadBytes. Result: the raw
+  // bytes,
+  // which the caller verifies.
+  kReadOrphan,
+  // Erases every orphan that has the coflow and the receiver of the argument "copy".
+  kPruneOrphans,
 };
+
+inline constexpr uint64_t kMaxOrphanReadBytes = 1 << 20;
 
 // After kConfirmPeers, a reader samples the repair gauges at this interval until they are 0, or
 // until the timeout.

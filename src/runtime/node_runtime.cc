@@ -155,8 +155,6 @@ Result<> NodeRuntime::OpenNetwork() {
   node_options->clock_id = ComputeClockId(boot_id_);
   node_options->start_unix_seconds =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
-  node_options->is_rollback_confirmed = options_.is_rollback_confirmed;
-  node_options->is_unreleased_confirmed = options_.is_unreleased_confirmed;
   node_options->socket_buffer_bytes = link_->GetReceiveCapacity();
   policy_ = CreateDeadlinePolicy();
   now_ = Clock::now();

@@ -6,6 +6,7 @@
 #include "runtime/log.h"
 #include "runtime/metrics_server.h"
 #include "runtime/node_runtime.h"
+#include "runtime/remedy_commands.h"
 
 namespace coflow {
 namespace {
@@ -28,16 +29,21 @@ void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCo
                           geteuid(), uid));
   }
   if (command == AdminCommand::kReload) return RequestReload(handle);
-  Result<std::string> result;
+  const AdminReplyCallback reply = [this, handle](Result<std::string> result) {
+    if (clients_) clients_->SendAdminReply(handle, std::move(result));
+  };
   try {
-    result =
-        ExecuteAdminCommand(uid, command, arguments_json).map([](const nlohmann::json& document) {
-          return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-        });
+    if (command == AdminCommand::kInitializeHistory) return InitializeHistory(*node_, reply);
+    if (command == AdminCommand::kRecoverHistory)
+      return RecoverHistory(*node_, nlohmann::json::parse(arguments_json), reply);
+    if (command == AdminCommand::kReadOrphan)
+      return ReadOrphan(*node_, payload_loader_, nlohmann::json::parse(arguments_json), reply);
+    reply(ExecuteAdminCommand(uid, command, arguments_json).map([](const nlohmann::json& document) {
+      return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    }));
   } catch (const nlohmann::json::exception& error) {
-    result = MakeError(ErrorCode::kInvalidArgument, "invalid arguments: {}", error.what());
+    reply(MakeError(ErrorCode::kInvalidArgument, "invalid arguments: {}", error.what()));
   }
-  clients_->SendAdminReply(handle, std::move(result));
 }
 
 Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminCommand command,
@@ -65,6 +71,10 @@ Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminComma
     case AdminCommand::kConfirmPeers:
       node_->ConfirmPeers(Clock::now());
       return make_empty();
+    case AdminCommand::kListOrphans:
+      return ListOrphans(*node_, nlohmann::json::parse(arguments_json));
+    case AdminCommand::kPruneOrphans:
+      return PruneOrphans(*node_, nlohmann::json::parse(arguments_json));
     case AdminCommand::kDrain:
     case AdminCommand::kUndrain:
       is_draining_ = command == AdminCommand::kDrain;
@@ -132,6 +142,9 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"link_mbps", host_.link_mbps},
       {"mtu", config_.node.mtu},
       {"data_directory", options_.data_directory},
+      {"directory_id", store_ ? nlohmann::json(fmt::format("{:016x}", store_->GetDirectoryId()))
+                              : nlohmann::json()},
+      {"history", DescribeHistory(node_->GetHistoryStatus())},
       {"storage_quota_bytes", config_.node.storage_quota_bytes},
       {"user_quota_share", config_.node.user_quota_share},
       {"max_coflow_count", config_.node.max_coflow_count},
@@ -174,6 +187,7 @@ Result<> NodeRuntime::StartMetrics() {
       const NodeMetrics node = node_->GetMetrics();
       std::optional<std::string> problem =
           is_draining_ ? "the host is draining" : GetStoreProblem();
+      if (!problem) problem = FindHistoryProblem(node_->GetHistoryStatus());
       if (const auto error = node_->GetFencingError()) problem = error->message;
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(), std::move(problem),
                           iterations_, node_->ListServices(),
@@ -241,7 +255,6 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   ClusterConfig effective = config_;
   effective.key_file = loaded.config.key_file;
   effective.hosts = loaded.config.hosts;
-  effective.last_initial_host_id = loaded.config.last_initial_host_id;
   effective.removed_host_ids = loaded.config.removed_host_ids;
   bool needs_restart =
       *host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config);

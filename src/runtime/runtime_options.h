@@ -14,9 +14,7 @@ struct RuntimeOptions {
   // Records each priority that this host stamps, as evidence for a checker. Off because the file
   // grows without bound; turn it on in fault tests. See journal/threading.md.
   std::string stamp_log;
-  bool is_rollback_confirmed = false;    // As in NodeOptions.
-  bool is_unreleased_confirmed = false;  // As in NodeOptions.
-  bool is_embedded = false;              // The node shares its process with a job.
+  bool is_embedded = false;  // The node shares its process with a job.
 };
 
 }  // namespace coflow

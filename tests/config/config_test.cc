@@ -55,13 +55,18 @@ ClusterConfig ParseValid(std::string_view text) {
   return config.value_or(ClusterConfig{});
 }
 
-TEST(ClusterConfigTest, ClusterMayHaveGrownUnlessEveryHostIsAnInitialOne) {
-  const auto may_have_grown = [](const std::string& setting) {
-    return BuildMembership(ParseValid(setting + kFullFile))->may_have_grown;
-  };
-  EXPECT_TRUE(may_have_grown(""));
-  EXPECT_TRUE(may_have_grown("last_initial_host_id = 2\n"));
-  EXPECT_FALSE(may_have_grown("last_initial_host_id = 3\n"));
+TEST(ClusterConfigTest, LastInitialHostIdHasNoEffect) {
+  EXPECT_EQ(FormatClusterConfig(ParseValid(std::string("last_initial_host_id = 3\n") + kFullFile)),
+            FormatClusterConfig(ParseValid(kFullFile)));
+}
+
+TEST(ClusterConfigTest, DurabilitySettingsReachTheNode) {
+  EXPECT_FALSE(BuildNodeOptions(ParseValid(kFullFile), 1)->allow_single_copy);
+  const ClusterConfig config =
+      ParseValid(std::string("allow_single_copy = true\norphan_retention = \"36h\"\n") + kFullFile);
+  const NodeOptions options = BuildNodeOptions(ParseValid(FormatClusterConfig(config)), 1).value();
+  EXPECT_TRUE(options.allow_single_copy);
+  EXPECT_EQ(options.orphan_retention, std::chrono::hours(36));
 }
 
 TEST(ClusterConfigTest, HostsInheritTheTopLevel) {

@@ -1,0 +1,59 @@
+#include <fmt/format.h>
+
+#include "doctor/checks.h"
+
+namespace coflow {
+namespace {
+
+Finding CheckHistory(const nlohmann::json& history) {
+  const std::string state = history.at("state");
+  const std::string message = history.at("message");
+  if (state == "ready") return {"history", Severity::kOk, "the host has caught up"};
+  if (state == "starting") {
+    return {"history", Severity::kWarning, "the host is catching up with its witnesses",
+            "Run `coflow doctor` again in a few seconds."};
+  }
+  Finding finding{"history", Severity::kFailure, message,
+                  "Stop any other daemon that has this host's id, and restart this one."};
+  if (state == "needs_init") {
+    finding.remedy =
+        "Start the silent hosts. Run `coflow init` if this host has never run, or `coflow recover` "
+        "if it has and they will not return.";
+  } else if (state == "needs_second_host") {
+    finding.remedy = "Add a host with a data directory, or set allow_single_copy and restart.";
+  } else if (state == "needs_recovery") {
+    finding.remedy = "Start the missing hosts. If their disks are lost, run `coflow recover`.";
+  } else if (state == "conflicting") {
+    finding.remedy = "Run `coflow recover`.";
+  }
+  return finding;
+}
+
+Finding CheckQuarantine(const nlohmann::json& node) {
+  const auto count = node.value<uint64_t>("quarantined_coflows", 0);
+  if (count == 0) return {"quarantine", Severity::kOk, "no coflow is quarantined"};
+  return {"quarantine", Severity::kWarning,
+          fmt::format("{} coflows may have been released, so a Read gives outcome_unknown", count),
+          "Have their jobs read them with allow_unknown_status or release them, or run `coflow "
+          "recover --assume-current`."};
+}
+
+Finding CheckOrphans(const nlohmann::json& node) {
+  const auto count = node.at("orphaned_flows").get<uint64_t>();
+  if (count == 0) return {"orphans", Severity::kOk, "no flow is orphaned"};
+  return {"orphans", Severity::kWarning,
+          fmt::format("{} flows with {} bytes have no manifest, and are erased after "
+                      "orphan_retention",
+                      count, node.at("orphaned_bytes").get<uint64_t>()),
+          "See `coflow orphans list`, then `coflow orphans export` or `coflow orphans prune`."};
+}
+
+}  // namespace
+
+std::vector<Finding> CheckDurability(const nlohmann::json& info) {
+  if (!info.contains("history")) return {};  // The daemon is of 0.6.0, until its restart.
+  return {CheckHistory(info.at("history")), CheckQuarantine(info.at("node")),
+          CheckOrphans(info.at("node"))};
+}
+
+}  // namespace coflow
