@@ -63,6 +63,7 @@ namespace coflow {
   X(running_lead_coflows, "Coflows that this host leads and has not ended")            \
   X(receiving_coflows, "Running coflows that this host receives")                      \
   X(inbound_coflows, "Coflows that this host receives or has not released")            \
+  X(quarantined_coflows, "Unreleased coflows that a Read does not deliver")            \
   X(outbound_coflows, "Coflows that this host sends or holds copies of")               \
   X(sending_coflows, "Coflows that have unfinished Sends on this host")                \
   X(required_copies, "Second copies that a drain has yet to hand over to other hosts") \

@@ -114,19 +114,23 @@ struct AcceptedManifest {
   }
 };
 
-// Why flows are kept, but not delivered. The directories are those of releases up to 0.3.0.
+// Why flows are kept, but not delivered as the coflow's result.
 enum class Quarantine : uint8_t {
   kNone,
-  kMayBeReleased,  // The directory is either a backup or from after a rollback.
-  kOtherReceiver,  // The directory was another host's.
-  kAbsent,         // A later directory lacked the flows, and may be from after their release.
+  kMayBeReleased,  // Only 0.6.0 has set it, for a directory of 0.3.0 that may have been a backup.
+  kOtherReceiver,  // The directory of a release up to 0.3.0 was another host's.
+  kAbsent,         // Only 0.6.0 has set it, for flows that a later directory of 0.3.0 lacked.
   kOtherAttempts,  // The success has accepted a later manifest, which is lost.
   kUnverified,     // It may have done so; see kLostManifestSum.
+  kRecovered,      // The manifest is from before `coflow recover`, which can lose a release.
+  kUnconfirmedDirectory,  // No sender has ruled out kOtherReceiver yet.
 };
 
-// The ReceiverFact::legacy_sequence of a coflow that its lead has resumed, and that no converted
-// log has had. Release 0.3.0 may have opened it, and can then complete it again after a rollback.
-inline constexpr uint64_t kSequenceAfterConvertedLogs = UINT64_MAX;
+// Whether the cause is only a lack of evidence, which `coflow recover --assume-current` supplies.
+constexpr bool CanBeLifted(Quarantine quarantine) {
+  return quarantine != Quarantine::kNone && quarantine != Quarantine::kOtherReceiver &&
+         quarantine != Quarantine::kOtherAttempts;
+}
 
 // FactKind::kReceiver, index 0. The later indexes are the manifest: the attempts that the receiver
 // stored, each index as a std::vector<ManifestEntry>.
@@ -143,16 +147,8 @@ struct ReceiverFact {
   // The length of this receiver's flow list after the last move of which it knows; otherwise 0.
   uint32_t assigned_flow_count = 0;
   Quarantine quarantine = Quarantine::kNone;
-  // Of the coflow's first record in a log of format 1 or 2; 0 if no such log has had its flows.
-  uint64_t legacy_sequence = 0;
   // With `is_released`: no job has released the holding. It was never sealed, and has expired.
   bool has_expired_unsealed = false;
-
-  // A lower bound of `legacy_sequence`. Facts that 0.4.0 or 0.5.0 has converted, or that were
-  // rebuilt from copies, lack it. Only converted facts lack `end_time`.
-  [[nodiscard]] uint64_t GetLegacySequence() const {
-    return std::max<uint64_t>(legacy_sequence, end_time.empty() ? 1 : 0);
-  }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -162,40 +158,43 @@ struct ReceiverFact {
       if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
       return is_set;
     };
-    const bool has_suffix =
-        quarantine != Quarantine::kNone || legacy_sequence > 0 || has_expired_unsealed;
+    const bool has_suffix = quarantine != Quarantine::kNone || has_expired_unsealed;
     if (is_present(is_moved || assigned_flow_count > 0 || has_suffix)) codec(is_moved);
     if (is_present(assigned_flow_count > 0 || has_suffix)) codec(assigned_flow_count);
     if (is_present(has_suffix)) codec(quarantine);
-    if (is_present(legacy_sequence > 0 || has_expired_unsealed)) codec(legacy_sequence);
+    uint64_t legacy_sequence = 0;  // Only 0.6.0 has written another value.
+    if (is_present(has_expired_unsealed)) codec(legacy_sequence);
     if (is_present(has_expired_unsealed)) codec(has_expired_unsealed);
-    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kUnverified);
+    codec.Require(ValidateSpec(spec).has_value() &&
+                  quarantine <= Quarantine::kUnconfirmedDirectory);
   }
 };
 
 // The key of a host's ConversionFacts, which have FactKind::kReceiver and the indexes from 1.
 inline constexpr CoflowKey kConversionKey = 0;
 
-// What identifies a log that continues a converted one.
-struct ConvertedLog {
-  uint64_t last_sequence = 0;
-  // The oldest coflow that the log still had, and its first sequence; 0 if it had none.
-  CoflowKey oldest_key = 0;
-  uint64_t oldest_sequence = 0;
+// When the daemon started on which `coflow recover` has begun this history.
+struct RecoveryFact {
+  std::optional<ClockTime> start_time;  // Absent once no coflow from before it can be running.
+  Duration min_age{};                   // When this was written; it replaces a lost clock.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(start_time, min_age);
+  }
 };
+
+inline constexpr FactId kRecoveryFactId{kConversionKey, FactKind::kReceiver, 0};
 
 // A part of what the host has taken over from releases up to 0.3.0. It is never erased.
 struct ConversionFact {
-  ConvertedLog log;  // Set only in the last part of a log's conversion.
-  // The key of each coflow whose success or release was converted. For a manifest without either,
-  // the fingerprint of the key and the manifest's digest. For a lead's success, the
-  // complement of the key.
+  uint64_t last_sequence = 0;  // Of a log whose conversion this part ends; otherwise 0.
+  // The coflows whose manifests were rebuilt from their copies. 0.6.0 has written other keys too.
   std::vector<CoflowKey> keys;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(log.last_sequence, keys);
-    SerializeTrailingFields(codec, log.oldest_key, log.oldest_sequence);
+    codec(last_sequence, keys);
   }
 };
 

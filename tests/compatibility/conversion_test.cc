@@ -126,6 +126,13 @@ class ConversionTest : public ScenarioTest {
     ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
     cluster->RunFor(90s);
   }
+  void ExpectRefusal(const Coflow& coflow) {
+    const Log read = GetHost(0).Submit(ReadRequest{coflow.spec});
+    const auto* error = Finish(read).GetLast<Error>();
+    ASSERT_NE(error, nullptr);
+    EXPECT_EQ(error->code, ErrorCode::kUnavailable);
+    EXPECT_THAT(error->message, testing::HasSubstr("a rollback is not supported"));
+  }
 
   Coflow first, second;
 };
@@ -148,25 +155,16 @@ TEST_F(ConversionTest, LostDiskIsRebuiltFromTheCopiesOfSeveralHolders) {
   EXPECT_EQ(cluster->SumMetrics().held_copies, 0U);
   InstallLog(0, MakeReceiverLog({first, second}));
   RunAllHosts(5s);
-  EXPECT_FALSE(IsReadable(first));
-  EXPECT_TRUE(IsReadable(second));
+  ExpectRefusal(first);
 }
 
 TEST_F(ConversionTest, DirectoryIsConvertedAfterAStartWithoutIt) {
   RunAllHosts(10s);
-  InstallLog(0, MakeReceiverLog({first}));
+  LegacyLog log = MakeReceiverLog({first});
+  AddLeadRecord(log, first, MakeSuccess(), /*receiver=*/4);
+  InstallLog(4, log);
   RunAllHosts(5s);
-  EXPECT_TRUE(IsReadable(first));
-}
-
-TEST_F(ConversionTest, CoflowsFromAfterARollbackAreConverted) {
-  InstallLog(0, MakeReceiverLog({first}));
-  RunAllHosts(5s);
-  ReleaseCoflow(first);
-  InstallLog(0, MakeReceiverLog({first, second}));
-  RunAllHosts(5s);
-  EXPECT_FALSE(IsReadable(first));
-  EXPECT_TRUE(IsReadable(second));
+  EXPECT_THAT(ReadVerified(first, 4, kFlowBytes), testing::ElementsAre(0, 1));
 }
 
 TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrade) {
@@ -182,67 +180,6 @@ TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrad
   EXPECT_FALSE(IsReadable(first));
 }
 
-TEST_F(ConversionTest, CoflowThatWasOpenAtTheUpgradeAndCompletedAfterARollbackIsConverted) {
-  const LegacyLog log = MakeReceiverLog({first});
-  InstallLog(0, {log.front()});
-  RunAllHosts(300s);
-  InstallLog(0, log);
-  GetHost(0).SetRollbackConfirmed(true);
-  RunAllHosts(5s);
-  EXPECT_TRUE(IsReadable(first));
-}
-
-TEST_F(ConversionTest, ReleaseAfterARollbackIsConverted) {
-  LegacyLog log = MakeReceiverLog({first});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  AddRecord(log, MakeGroup(ComputeKey(first.spec), GroupKind::kLegacyTombstone),
-            legacy::TombstoneRecord{MakeSuccess()});
-  log.push_back({log.front().group});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  EXPECT_FALSE(IsReadable(first));
-}
-
-TEST_F(ConversionTest, SuccessAfterARollbackReplacesWhatTheLeadHadRecorded) {
-  // The lead still has its fact after the first delay, and has erased it after the second.
-  for (const Duration delay : {5s, 300s}) {
-    SetUp();
-    LegacyLog log;
-    AddLeadRecord(log, first, {.decision = Status::kAdmitted});
-    InstallLog(4, log);
-    RunAllHosts(delay);
-    std::ranges::copy(MakeReceiverLog({first}, /*outcome=*/{}), std::back_inserter(log));
-    AddLeadRecord(log, first, MakeSuccess(), /*receiver=*/4);
-    InstallLog(4, log);
-    RunAllHosts(1s);
-    EXPECT_THAT(GetStatuses(GetHost(3).Submit(StatusRequest{first.spec})),
-                testing::ElementsAre(Status::kComplete));
-    EXPECT_EQ(GetReadError(first, 4), ErrorCode::kUnavailable);
-    GetHost(4).SetRollbackConfirmed(true);
-    Restart(4);
-    EXPECT_THAT(ReadVerified(first, 4, kFlowBytes), testing::ElementsAre(0, 1));
-  }
-}
-
-TEST_F(ConversionTest, SuccessAfterARollbackReplacesAMissAtTheReceiver) {
-  // The missed holding is expiring, released and erased after these delays.
-  for (const Duration delay : {5s, 30s, 300s}) {
-    SetUp();
-    LegacyLog lead_log;
-    AddLeadRecord(lead_log, first, {Status::kDemoted, Status::kMissed, MissReason::kCancelled});
-    InstallLog(4, lead_log);
-    LegacyLog log = MakeReceiverLog({first}, /*outcome=*/{});
-    InstallLog(0, log);
-    RunAllHosts(delay);
-    log.push_back(MakeReceiverLog({first}).back());
-    InstallLog(0, log);
-    GetHost(0).SetRollbackConfirmed(true);
-    RunAllHosts(60s);
-    EXPECT_TRUE(IsReadable(first)) << delay / 1s;
-  }
-}
-
 TEST_F(ConversionTest, BackupFromBeforeTheSuccessUndoesNoRelease) {
   const LegacyLog log = MakeReceiverLog({first}, /*outcome=*/{});
   InstallLog(0, log);
@@ -250,65 +187,14 @@ TEST_F(ConversionTest, BackupFromBeforeTheSuccessUndoesNoRelease) {
   RunAllHosts(5s);
   ReleaseCoflow(first);
   InstallLog(0, log);
-  GetHost(0).SetRollbackConfirmed(true);
   RunAllHosts(300s);
-  EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
-}
-
-TEST_F(ConversionTest, PartialReleasesBeforeAndAfterARollbackAreBothKept) {
-  first.flows = MakeFanIn(0, 1, 3);
-  first.spec.flow_count = 3;
-  LegacyLog log = MakeReceiverLog({first});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{first.spec, {0}})), std::nullopt);
-  AddRecord(log, log.front().group, legacy::ReleaseRecord{{1}});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  EXPECT_THAT(ReadVerified(first, 0, kFlowBytes), testing::ElementsAre(2));
-  AddRecord(log, log.front().group, legacy::ReleaseRecord{{2}});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kNotFound);
-  EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
-}
-
-TEST_F(ConversionTest, CoflowThatALaterLogLacksIsKeptUntilItIsConfirmedAsUnreleased) {
-  LegacyLog log = MakeReceiverLog({first});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  log.push_back({log.front().group});
-  InstallLog(0, log);
-  // The first incarnation writes records of its own, but converts nothing.
-  DropFrames<WitnessPageFrame>(INT_MAX);
-  RunAllHosts(3s);
-  cluster->GetFabric().SetFilter(nullptr);
-  Restart(0);
-  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
-  EXPECT_EQ(GetReadError(first, 0, /*allows_unknown_status=*/true), std::nullopt);
-  Restart(0, /*wipe_disk=*/true);
-  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
-  GetHost(0).SetUnreleasedConfirmed(true);
-  Restart(0);
-  EXPECT_TRUE(IsReadable(first));
-}
-
-TEST_F(ConversionTest, CoflowThatIsNewerThanABackupStaysReadable) {
-  InstallLog(0, MakeReceiverLog({first, second}));
-  RunAllHosts(5s);
-  InstallLog(0, MakeReceiverLog({first}));
-  DropFrames<WitnessPageFrame>(INT_MAX);
-  for (int count = 0; count < 8; ++count) {
-    RunAllHosts(2s);
-    GetHost(0).Kill();
-  }
-  cluster->GetFabric().SetFilter(nullptr);
-  RunAllHosts(5s);
-  EXPECT_TRUE(IsReadable(second));
+  EXPECT_FALSE(IsReadable(first));
+  EXPECT_EQ(GetHost(0).GetMetrics().inbound_coflows, 0U);
 }
 
 TEST_F(ConversionTest, NewDiskWhoseRecordsWereAllDroppedIsNoRollback) {
   InstallLog(0, MakeReceiverLog({first}));
+  InstallCopies(first);
   RunAllHosts(5s);
   cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {1, 2, 3, 4});
   Restart(0, /*wipe_disk=*/true);
@@ -318,55 +204,6 @@ TEST_F(ConversionTest, NewDiskWhoseRecordsWereAllDroppedIsNoRollback) {
   Restart(0);
   cluster->GetFabric().HealPartitions();
   EXPECT_TRUE(IsReadable(first));
-}
-
-TEST_F(ConversionTest, MissAfterARollbackDoesNotFreeACompleteCoflow) {
-  LegacyLog log = MakeReceiverLog({first}, /*outcome=*/{});
-  InstallLog(0, log);
-  InstallCopies(first);
-  RunAllHosts(5s);
-  ASSERT_TRUE(IsReadable(first));
-  AddRecord(log, MakeGroup(ComputeKey(first.spec), GroupKind::kLegacyTombstone),
-            legacy::TombstoneRecord{{Status::kAdmitted, Status::kMissed, MissReason::kDeadline},
-                                    /*was_whole=*/true});
-  log.push_back({log.front().group});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
-  GetHost(0).SetUnreleasedConfirmed(true);
-  Restart(0);
-  EXPECT_TRUE(IsReadable(first));
-}
-
-TEST_F(ConversionTest, CoflowsOfAnUnrelatedLogNeedTheConfirmationOfARollback) {
-  InstallLog(0, MakeReceiverLog({first}));
-  RunAllHosts(5s);
-  InstallLog(0, MakeReceiverLog({second}));
-  RunAllHosts(5s);
-  EXPECT_EQ(GetReadError(second, 0), ErrorCode::kUnavailable);
-  GetHost(0).SetRollbackConfirmed(true);
-  Restart(0);
-  EXPECT_TRUE(IsReadable(second));
-}
-
-TEST_F(ConversionTest, CoflowThatMayBeFromABackupIsKeptUntilTheRollbackIsConfirmed) {
-  LegacyLog log = MakeReceiverLog({first});
-  log.push_back({log.front().group});
-  InstallLog(0, log);
-  RunAllHosts(5s);
-  InstallLog(0, MakeReceiverLog({second}));
-  InstallCopies(second);
-  RunAllHosts(300s);
-  Restart(0, /*wipe_disk=*/true);
-  for (const bool allows_unknown_status : {false, true})
-    EXPECT_EQ(GetReadError(second, 0, allows_unknown_status), ErrorCode::kUnavailable);
-  GetHost(0).SetRollbackConfirmed(true);
-  Restart(0);
-  EXPECT_TRUE(IsReadable(second));
-  cluster->RunFor(5s);
-  GetHost(0).SetRollbackConfirmed(false);
-  Restart(0);
-  EXPECT_TRUE(IsReadable(second));
 }
 
 TEST_F(ConversionTest, FlowsInAnotherHostsDirectoryAreNotReadAsComplete) {
@@ -404,60 +241,62 @@ TEST_F(ConversionTest, LostDenialOfASenderIsRepeated) {
 TEST_F(ConversionTest, RetentionDoesNotEndWhileReadsWaitForASender) {
   first.spec.retention = 2s;
   InstallLog(0, MakeReceiverLog({first}));
-  RunAllHosts(0s);
-  EXPECT_TRUE(IsReadable(first));
+  InstallCopies(first);
+  DropFrames<LegacyCopiesFrame>(INT_MAX);
+  RunAllHosts(3500ms);
+  EXPECT_EQ(GetReadError(first, 0, /*allows_unknown_status=*/true), std::nullopt);
   cluster->RunFor(5s);
   EXPECT_EQ(GetReadError(first, 0), ErrorCode::kNotFound);
 }
 
-TEST_F(ConversionTest, OwnDirectoryReplacesTheFlowsOfAnotherHost) {
-  Coflow other_part = first;
-  other_part.flows.resize(1);
-  other_part.flows[0].id = 100;
-  InstallLog(0, MakeReceiverLog({other_part}));
-  InstallCopies(first);
-  RunAllHosts(0s);
-  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kDataLoss);
-  cluster->RunFor(5s);
-  InstallLog(0, MakeReceiverLog({first}));
-  RunAllHosts(5s);
-  EXPECT_TRUE(IsReadable(first));
-}
-
-TEST_F(ConversionTest, ResumedCoflowThatALaterLogLacksMayHaveBeenReleased) {
-  for (const bool is_in_converted_log : {false, true}) {
-    SCOPED_TRACE(is_in_converted_log);
+TEST_F(ConversionTest, RolledBackDirectoryIsRefusedUntilTheUpgradedOneReturns) {
+  // The earlier release has dropped the coflow after this many of its records.
+  for (const size_t record_count : {1, 4}) {
+    SCOPED_TRACE(record_count);
     SetUp();
-    RunAllHosts(0s);
-    first = Create(4, {.timeout = 300s, .flows = first.flows});
-    Open(first);
-    cluster->RunFor(1s);
-    Restart(4);
-    LegacyLog log = MakeReceiverLog({second});
-    const LegacyLog records = MakeReceiverLog({first});
-    if (is_in_converted_log) log.push_back(records.front());
-    LegacyLog converted_log = log;
-    if (is_in_converted_log) converted_log.insert(converted_log.end(), 20, records.front());
+    const LegacyLog converted_log = MakeReceiverLog({first});
+    LegacyLog log = converted_log;
+    log.resize(record_count);
+    log.push_back({log.front().group});
     InstallLog(0, converted_log);
+    InstallCopies(first);
     RunAllHosts(5s);
-    for (const ExpectedFlow& flow : first.flows) Send(first, flow, kFlowBytes);
-    ASSERT_TRUE(IsReadable(first));
-    const Coflow later = Launch(4, {.timeout = 300s, .flows = first.flows}, kFlowBytes);
-    cluster->RunFor(5s);
+    GetHost(0).Kill();
+    const auto upgraded_disk = GetHost(0).GetFileSystem().TakeSnapshot();
     InstallLog(0, log);
     RunAllHosts(5s);
-    EXPECT_TRUE(IsReadable(first));
-
-    log.insert(log.end(), records.begin(), records.end());
-    log.push_back({records.front().group});
-    InstallLog(0, log);
-    RunAllHosts(5s);
-    EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
-    EXPECT_TRUE(IsReadable(later));
-    GetHost(0).SetUnreleasedConfirmed(true);
+    ExpectRefusal(first);
     Restart(0);
+    cluster->RunFor(5s);
+    ExpectRefusal(first);
+    GetHost(0).Kill();
+    GetHost(0).GetFileSystem().Restore(upgraded_disk);
+    RunAllHosts(5s);
     EXPECT_TRUE(IsReadable(first));
   }
+}
+
+TEST_F(ConversionTest, DirectoryThatNoSenderConfirmsIsQuarantined) {
+  InstallLog(3, MakeReceiverLog({first}));
+  RunAllHosts(0s);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_EQ(GetReadError(first, 3), ErrorCode::kOutcomeUnknown);
+    EXPECT_EQ(GetReadError(first, 3, /*allows_unknown_status=*/true), std::nullopt);
+    EXPECT_EQ(GetHost(3).GetMetrics().quarantined_coflows, 1U);
+    Restart(3);
+  }
+}
+
+TEST_F(ConversionTest, LateConfirmationOfASenderEndsTheQuarantine) {
+  InstallLog(0, MakeReceiverLog({first, second}));
+  InstallCopies(first);
+  DropFrames<LegacyCopiesFrame>(INT_MAX);
+  RunAllHosts(10s);
+  EXPECT_EQ(GetReadError(second, 0), ErrorCode::kOutcomeUnknown);
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(30s);
+  EXPECT_TRUE(IsReadable(second));
+  EXPECT_EQ(GetHost(0).GetMetrics().quarantined_coflows, 0U);
 }
 
 }  // namespace

@@ -14,15 +14,19 @@ class ConversionRecord {
 
   // False if a release before 0.6.0, which kept no record, can have converted a log of this host.
   [[nodiscard]] bool IsComplete() const;
-  [[nodiscard]] const std::vector<ConvertedLog>& GetLogs() const { return logs_; }
+  [[nodiscard]] bool HasAnyLog() const { return !last_sequences_.empty(); }
+  [[nodiscard]] bool HasLog(LogSequence last_sequence) const {
+    return last_sequences_.contains(last_sequence);
+  }
   [[nodiscard]] bool Contains(CoflowKey key) const { return keys_.contains(key); }
-  // Write the facts of these coflows first. `log` is set if they are the rest of that log.
-  void AddKeys(std::span<const CoflowKey> keys, const ConvertedLog& log = {});
+  // Write the facts of the log's coflows, or of `keys`, first.
+  void AddLog(LogSequence last_sequence);
+  void AddKeys(std::span<const CoflowKey> keys);
 
  private:
   FactLog& facts_;
   absl::btree_set<CoflowKey> keys_;
-  std::vector<ConvertedLog> logs_;
+  absl::btree_set<LogSequence> last_sequences_;
   uint32_t next_index_ = 1;
 };
 

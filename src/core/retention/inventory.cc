@@ -4,46 +4,6 @@
 
 namespace coflow {
 
-Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine) {
-  if (quarantine == Quarantine::kOtherReceiver) {
-    return MakeError(ErrorCode::kDataLoss,
-                     "the stored flows of coflow {} were sent to another host, whose data "
-                     "directory this host used at the upgrade from 0.3.0; allow_unknown_status "
-                     "reads them",
-                     spec.id)
-        .value();
-  }
-  if (quarantine == Quarantine::kOtherAttempts) {
-    return MakeError(ErrorCode::kDataLoss,
-                     "coflow {} has succeeded with other attempts than this host has, because it "
-                     "and its witnesses have returned to old disks",
-                     spec.id)
-        .value();
-  }
-  if (quarantine == Quarantine::kUnverified) {
-    return MakeError(
-               ErrorCode::kOutcomeUnknown,
-               "coflow {} has succeeded, but lead {} and its witnesses have lost the record "
-               "of the accepted attempts; allow_unknown_status reads those that this host has",
-               spec.id, spec.lead)
-        .value();
-  }
-  if (quarantine == Quarantine::kAbsent) {
-    return MakeError(ErrorCode::kOutcomeUnknown,
-                     "coflow {} may have been released after a rollback, because a data directory "
-                     "of 0.3.0 lacks it. If so, release it again; otherwise pass "
-                     "allow_unknown_status, or restart coflowd with --confirm-unreleased",
-                     spec.id)
-        .value();
-  }
-  return MakeError(ErrorCode::kUnavailable,
-                   "coflow {} is from a data directory of 0.3.0 that may be a backup from before "
-                   "its release. If so, release it again; after a rollback, restart coflowd with "
-                   "--confirm-rollback",
-                   spec.id)
-      .value();
-}
-
 Holding::Holding(Inventory& inventory, const CoflowSpec& coflow_spec, CoflowKey coflow_key)
     : key(coflow_key),
       spec(coflow_spec),
@@ -91,7 +51,7 @@ bool Inventory::IsKnown(CoflowKey key) const {
 }
 
 std::optional<Error> Inventory::GetRefusal(uint32_t owner_uid, StorageRefund refund) const {
-  if (auto error = facts_.GetWriteError()) return error;
+  if (auto error = facts_.GetAdmissionError()) return error;
   if (auto error = log_.GetStore().GetFlowWriteError()) return error;
   const NodeOptions& options = services_.options;
   const uint64_t max_count = kIdleCoflowMultiple * options.max_coflow_count;
@@ -188,6 +148,9 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   SetState(holding->state, HoldingState::kOpen);
   ++holding->open_count;
   holding->was_sealed = false;
+  // It now takes only the flows that the lead lists for this host.
+  if (holding->quarantine == Quarantine::kUnconfirmedDirectory)
+    RestoreQuarantine(*holding, Quarantine::kNone);
   holding->expiry_timer.Stop();
   manifest.StartMonitoring();
   // After a restart, any attempt may replace an absent one.
@@ -319,12 +282,27 @@ void Inventory::MarkMoved(CoflowKey key) {
   ReleaseHolding(holding->spec, key, {});
 }
 
-void Inventory::SetQuarantine(Holding& holding, Quarantine quarantine) {
-  // An unsealed holding takes only the flows that the lead lists for this host.
-  if (holding.state < HoldingState::kSealed || holding.quarantine == quarantine) return;
+void Inventory::RestoreQuarantine(Holding& holding, Quarantine quarantine) {
   holding.quarantine = quarantine;
+  if (quarantine == Quarantine::kNone || holding.state == HoldingState::kReleased) {
+    quarantined_keys_.erase(holding.key);
+  } else {
+    quarantined_keys_.insert(holding.key);
+  }
+}
+
+void Inventory::SetQuarantine(Holding& holding, Quarantine quarantine) {
+  if (holding.quarantine == quarantine) return;
+  RestoreQuarantine(holding, quarantine);
   WriteFact(holding);
   NoteChange(holding.key);
+}
+
+void Inventory::CheckCreationTime(Holding& holding) {
+  if (holding.open_count > 0 && holding.quarantine == Quarantine::kNone &&
+      recovery_marker_.MayHaveLostFacts(holding.spec, holding.deadline)) {
+    SetQuarantine(holding, Quarantine::kRecovered);
+  }
 }
 
 bool Inventory::RestoreAcceptedManifest(Holding& holding, uint64_t accepted_sum) {
@@ -347,7 +325,8 @@ void Inventory::CheckAcceptedManifest(CoflowKey key, uint64_t accepted_sum) {
   Holding* holding = accepted_sum == 0 ? nullptr : FindHolding(key);
   if (holding == nullptr || !holding->was_sealed || holding->digest.sum == accepted_sum) return;
   if (accepted_sum != kLostManifestSum) return SetQuarantine(*holding, Quarantine::kOtherAttempts);
-  if (!holding->outcome.IsSuccess() && holding->quarantine == Quarantine::kNone)
+  if (!holding->outcome.IsSuccess() && holding->HasAcceptableManifest() &&
+      holding->quarantine != Quarantine::kOtherReceiver)
     SetQuarantine(*holding, Quarantine::kUnverified);
 }
 
@@ -363,6 +342,7 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetFlowCharge(holding, state == HoldingState::kReleased ? 0 : holding.CountListedFlows());
   if (state == HoldingState::kReleased) {
     holding.storage.DropFlows();
+    quarantined_keys_.erase(holding.key);
     holding.missing_flows.reset();
     holding.unreleased_missing_flows.reset();
     SetCharge(holding, 0);
@@ -375,11 +355,11 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
 void Inventory::WriteFact(const Holding& holding) {
   if (holding.spec.recomputable) return;
   std::vector<ClockTime> end_time{{services_.options.clock_id, holding.end_time}};
-  facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
-                   ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
-                                holding.state == HoldingState::kReleased, std::move(end_time),
-                                holding.is_moved, holding.assigned_flow_count, holding.quarantine,
-                                holding.legacy_sequence, holding.has_expired_unsealed});
+  facts_.WriteFact(
+      {holding.key, FactKind::kReceiver, 0},
+      ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
+                   holding.state == HoldingState::kReleased, std::move(end_time), holding.is_moved,
+                   holding.assigned_flow_count, holding.quarantine, holding.has_expired_unsealed});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "core/retention/flow_storage.h"
+#include "core/retention/recovery_marker.h"
 #include "core/retention/retention_clock.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/timing.h"
@@ -29,9 +30,6 @@ constexpr bool IsValidTransition(HoldingState from, HoldingState to) {
   return to > from || (from == kSealed && to == kOpen);
 }
 
-// The error of a Read, which names the remedy.
-Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine);
-
 class Inventory;
 
 struct Holding {
@@ -47,6 +45,12 @@ struct Holding {
     if (spec.recomputable || is_moved) return false;
     if (outcome.IsSuccess()) return !was_sealed;
     return CanResume(spec) && (outcome.is_unknown || outcome.IsFinal(spec));
+  }
+  // Whether a flow that the manifest lacks has not been delivered. A holding that a restart found
+  // without facts can be from before a release that is forgotten.
+  [[nodiscard]] bool HasFlowRecord() const {
+    return state != HoldingState::kSuspended &&
+           (open_count > 0 || was_sealed || missing_flows || !manifest->GetFlows().empty());
   }
   // Whether a success accepts the attempts of the manifest.
   [[nodiscard]] bool HasAcceptableManifest() const {
@@ -85,8 +89,7 @@ struct Holding {
   bool is_release_pending = false;
   Time release_time;
   Quarantine quarantine = Quarantine::kNone;
-  LogSequence legacy_sequence = 0;  // As in ReceiverFact.
-  ManifestDigest digest;            // As last recorded. It outlasts `manifest`.
+  ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
   std::vector<ManifestFlow> removed_flows;  // While it is open: those that were absent before.
@@ -164,6 +167,13 @@ class Inventory {
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
   void SetQuarantine(Holding& holding, Quarantine quarantine);
+  // Quarantines a holding that a list has opened, if its coflow is from before `coflow recover`.
+  void CheckCreationTime(Holding& holding);
+  [[nodiscard]] RecoveryMarker& GetRecoveryMarker() { return recovery_marker_; }
+  // Of the unreleased holdings.
+  [[nodiscard]] const absl::btree_set<CoflowKey>& GetQuarantinedKeys() const {
+    return quarantined_keys_;
+  }
   // Seals an open holding with its removed_flows, if that yields `accepted_sum`. A lead that has
   // restarted can accept the manifest of a daemon that this one has replaced. Returns true if so.
   bool RestoreAcceptedManifest(Holding& holding, uint64_t accepted_sum);
@@ -215,6 +225,8 @@ class Inventory {
   // Enters a state from kSealed on.
   void EnterState(Holding& holding, HoldingState state);
   void WriteFact(const Holding& holding);
+  // Changes only the memory.
+  void RestoreQuarantine(Holding& holding, Quarantine quarantine);
   void ScheduleExpiry(Holding& holding);
   void HandleExpiry(Holding& holding);
   // Frees a large manifest retry_period after the release, instead of after the deadline. Senders
@@ -226,9 +238,11 @@ class Inventory {
   FactLog& facts_;
   PeerMonitor& holder_monitor_;
   RetentionClock retention_clock_{services_, log_};
+  RecoveryMarker recovery_marker_{services_, facts_};
   std::map<CoflowKey, HoldingRef> holdings_;
   absl::flat_hash_map<uint32_t, Usage> usage_;  // By owner.
   absl::flat_hash_map<HostId, Time> recovery_times_;
+  absl::btree_set<CoflowKey> quarantined_keys_;
   size_t unreleased_count_ = 0;
   uint64_t flow_count_ = 0;
   bool is_recovered_ = false;

@@ -107,7 +107,10 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   if (key == kConversionKey) return true;
   FactLog& facts = inventory_.facts_;
   Holding* holding = inventory_.FindHolding(key);
-  if (holding != nullptr && holding->state != HoldingState::kRestored) return true;
+  if (holding != nullptr && holding->state != HoldingState::kRestored) {
+    inventory_.CheckCreationTime(*holding);
+    return true;
+  }
   const auto fact = facts.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0});
   if (fact) holding = inventory_.GetHolding(fact->spec, key).get();
   if (holding == nullptr) {
@@ -125,7 +128,10 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   // An unsealed holding of a running coflow has a fact only for a move or a partial release.
   const bool was_open =
       fact && !fact->is_sealed && !fact->is_released && fact->outcome == Outcome{};
-  if (fact) holding->assigned_flow_count = fact->assigned_flow_count;
+  if (fact) {
+    holding->assigned_flow_count = fact->assigned_flow_count;
+    inventory_.RestoreQuarantine(*holding, fact->quarantine);
+  }
   if (!fact || was_open ||
       !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec))) {
     if (fact && !has_manifest) {
@@ -135,7 +141,7 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     if (manifest_->CountFlows(FlowState::kReleased) > 0) {
       holding->manifest = std::move(manifest_);
       holding->digest = fact->digest;
-    } else if (holding->assigned_flow_count == 0) {
+    } else if (holding->assigned_flow_count == 0 && holding->quarantine == Quarantine::kNone) {
       facts.EraseFacts(key, FactKind::kReceiver);
     }
     SuspendHolding(*holding);
@@ -148,8 +154,6 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;
   holding->has_expired_unsealed = fact->has_expired_unsealed;
-  holding->quarantine = fact->quarantine;
-  holding->legacy_sequence = fact->GetLegacySequence();
   // A conversion through other hosts' clocks could end the retention early.
   const NodeServices& services = inventory_.services_;
   const auto end_time =
@@ -174,10 +178,6 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   // The age serves the retention, and the filters of `list` and `prune`.
   if (has_rebooted && (holding->expiry_timer.IsSet() || state == HoldingState::kRetained))
     inventory_.WriteFact(*holding);
-  if ((services.options.is_rollback_confirmed && fact->quarantine == Quarantine::kMayBeReleased) ||
-      (services.options.is_unreleased_confirmed && fact->quarantine == Quarantine::kAbsent)) {
-    inventory_.SetQuarantine(*holding, Quarantine::kNone);
-  }
   return true;
 }
 

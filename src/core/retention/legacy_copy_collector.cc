@@ -10,8 +10,8 @@ constexpr Duration kLegacyManifestDelay = 100ms;
 
 bool LegacyCopyCollector::MayCollect(CoflowKey key) {
   const ConversionRecord& record = GetRecord();
-  return inventory_.FindHolding(key) == nullptr && record.IsComplete() &&
-         record.GetLogs().empty() && !record.Contains(key);
+  return inventory_.FindHolding(key) == nullptr && record.IsComplete() && !record.HasAnyLog() &&
+         !record.Contains(key);
 }
 
 void LegacyCopyCollector::HandleReport(HostId holder, const LegacyCopiesFrame& frame) {

@@ -137,8 +137,7 @@ bool OutcomeSearch::IsSuccessFinal(const Search& search, const Voters& voters) c
   const auto has_quorum = [&](Quorum quorum, std::span<const HostId> hosts, auto predicate) {
     return HasQuorum(quorum, hosts, [&](HostId host) {
       const auto found = search.responses.find(host);
-      if (found != search.responses.end()) return predicate(found->second) ? Vote::kYes : Vote::kNo;
-      return quorum == Quorum::kRead && membership.IsRemoved(host) ? Vote::kIneligible : Vote::kNo;
+      return found != search.responses.end() && predicate(found->second) ? Vote::kYes : Vote::kNo;
     });
   };
   // A read quorum of the voters would know a newer set.

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/foreign_flow.h"
+#include "core/retention/quarantine.h"
 
 namespace coflow {
 namespace {
@@ -10,6 +11,14 @@ namespace {
 // timeouts.
 constexpr int kStorageTimeoutMultiple = 5;
 constexpr Duration kMaxListWait = 300ms;
+
+Error MakeUnrecordedFlowError(const CoflowSpec& spec, FlowId flow_id) {
+  return MakeError(ErrorCode::kOutcomeUnknown,
+                   "this host has no record of flow {} of coflow {}: it has not arrived, or the "
+                   "record of its delivery has expired or was lost",
+                   flow_id, spec.id)
+      .value();
+}
 
 }  // namespace
 
@@ -143,7 +152,7 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   if (holding != nullptr && !has_ended && view.GetState() == ViewState::kFinished)
     return std::nullopt;
   if (operation.kind >= Kind::kRelease) return AdvanceRelease(handle, operation);
-  if (owner_check_.DefersRead(view.key)) return std::nullopt;
+  if (holding != nullptr && owner_check_.DefersRead(*holding)) return std::nullopt;
   if (holding != nullptr && holding->state == HoldingState::kSealed) {
     if (!std::exchange(operation.has_searched_outcome, true)) outcome_search_.StartSearch(*holding);
     if (outcome_search_.IsSearching(view.key)) return std::nullopt;
@@ -288,9 +297,8 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
         .value();
   }
   if (holding != nullptr && holding->quarantine != Quarantine::kNone) {
-    if (holding->quarantine == Quarantine::kMayBeReleased ||
-        holding->quarantine == Quarantine::kOtherAttempts || operation.kind != Kind::kReadAnyStatus)
-      return MakeQuarantineError(spec, holding->quarantine);
+    if (holding->quarantine == Quarantine::kOtherAttempts || operation.kind != Kind::kReadAnyStatus)
+      return MakeQuarantineError(spec, host, holding->quarantine);
   } else if (outcome.IsFinal(spec)) {
     operation.data.status = outcome.ending;
   } else if (operation.kind != Kind::kReadAnyStatus) {
@@ -301,9 +309,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
                               std::max(view.GetFlowCount().value_or(0),
                                        holding->assigned_flow_count) <= holding->CountListedFlows();
   if (outcome.IsFailure(spec) && operation.flow_ids.empty() && !has_whole_list) {
-    for (const ExpectedFlow& flow : lead_.ListLateFlows(view.key)) {
-      if (flow.receiver == spec.lead) operation.flow_ids.push_back(flow.id);
-    }
+    operation.flow_ids = lead_.ListOwnLateFlows(view.key);
     if (operation.flow_ids.empty()) {
       return MakeError(ErrorCode::kMissed,
                        "coflow {} is missed ({}), and this host cannot name the missing flows "
@@ -312,16 +318,31 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
           .value();
     }
   }
-  if (holding == nullptr || holding->state == HoldingState::kSuspended) {
-    return FlowData{.status = operation.data.status,
-                    .missing_flows = std::move(operation.flow_ids)};
-  }
+  if (holding == nullptr || !holding->HasFlowRecord()) return ReadUnrecordedFlows(operation);
   if (outcome.IsSuccess() && holding->manifest->GetDigest() != holding->digest) {
     return MakeError(ErrorCode::kDataLoss,
                      "neither this host nor its witnesses have the manifest of coflow {}", spec.id)
         .value();
   }
   return CollectFlows(operation, *holding, outcome.IsSuccess());
+}
+
+// This host forgets a release retry_period after the deadline, and `coflow recover` can lose any
+// record. A flow without one can thus have been delivered, unless the lead's late_flows names it.
+NodeReply Readers::ReadUnrecordedFlows(Operation& operation) const {
+  const CoflowView& view = *operation.view;
+  // For a recent miss, that list has every flow of a receiver without a record.
+  const std::optional<Time> deadline = view.GetSafeDeadline();
+  const bool is_recent_miss =
+      view.GetOutcome().IsFailure(view.spec) && deadline &&
+      services_.now < *deadline + services_.options.retry_period / 2 &&
+      !inventory_.GetRecoveryMarker().MayHaveLostFacts(view.spec, *deadline);
+  const std::vector<FlowId> late_ids = lead_.ListOwnLateFlows(view.key);
+  for (const FlowId id : operation.flow_ids) {
+    if (!is_recent_miss && !std::ranges::binary_search(late_ids, id))
+      return MakeUnrecordedFlowError(view.spec, id);
+  }
+  return FlowData{.status = operation.data.status, .missing_flows = std::move(operation.flow_ids)};
 }
 
 std::optional<HostId> Readers::FindSource(const ManifestFlow& flow) const {
@@ -356,6 +377,9 @@ Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) 
 std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& holding,
                                                bool is_success) {
   const Manifest& manifest = *holding.manifest;
+  // Lost commits can have added flows to the manifest, and acknowledged them.
+  const bool is_outdated =
+      holding.quarantine == Quarantine::kRecovered && !holding.outcome.IsFailure(holding.spec);
   if (const CollectionVersion version{holding.state, holding.open_count, is_success};
       std::exchange(operation.collection_version, version) != version) {
     operation.next_index = 0;
@@ -401,14 +425,15 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
       if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
         return std::nullopt;
     }
-    if (is_success) return ExplainAbsence(holding, *flow);
+    if (flow != nullptr && (is_success || is_outdated)) return ExplainAbsence(holding, *flow);
+    if (is_outdated) return MakeUnrecordedFlowError(holding.spec, id);
     data.missing_flows.push_back(id);
   }
   if (end < count) {
     operation.timer.Set(services_.now + kSliceInterval);
     return std::nullopt;
   }
-  if (reads_all && holding.missing_flows) {
+  if (reads_all && holding.missing_flows && !is_outdated) {
     data.missing_flows.insert(data.missing_flows.end(), holding.missing_flows->begin(),
                               holding.missing_flows->end());
   }

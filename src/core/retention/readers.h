@@ -65,6 +65,7 @@ class Readers {
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRead(Operation& operation);
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding, bool is_success);
+  [[nodiscard]] NodeReply ReadUnrecordedFlows(Operation& operation) const;
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;
   // The host that may yet return an absent flow.

@@ -117,6 +117,7 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     view_->EndSilence();
     holding_ = std::move(holding);
     holding_->deadline = view_->GetDeadline();
+    inventory.CheckCreationTime(*holding_);
     if (!frame.outcome.moved_receivers.empty())
       inventory.RecordAssignment(*holding_, frame.flow_count);
     SetListedCount(frame.flow_count);

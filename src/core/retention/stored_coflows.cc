@@ -14,13 +14,14 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       witness_(services_, transmitter_, peers_, log_, successes_),
       facts_(
           services_, transmitter_, peers_, log_,
-          {.on_merged = [this](bool is_first) { migration_.WriteFacts(is_first); },
+          {.on_merged = [this](bool is_first) { HandleMerge(is_first); },
            .on_caught_up = [this] { HandleCaughtUp(); },
            .has_no_flows =
                [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
            .on_clock_change = [this] { lead_.HandleClockChange(); },
            .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); },
-           .on_first_epoch = [this] { receiver_.HandleElection(); }}),
+           .on_first_epoch = [this] { receiver_.HandleElection(); },
+           .inherit_fact = InheritFact}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder(),
@@ -158,13 +159,29 @@ void StoredCoflows::ReplayLog() {
   migration_.FinishReplay();
 }
 
+void StoredCoflows::HandleMerge(bool is_first) {
+  migration_.WriteFacts(is_first);
+  inventory_.GetRecoveryMarker().Load(/*is_recovering=*/false);
+}
+
 void StoredCoflows::HandleCaughtUp() {
+  if (migration_.GetRefusal()) return;
   migration_.DropRecords();
   lead_.StartRecovery([this] {
     follower_.HandleRestart(services_.options.host);
     list_requests_.HandleRecovery();
   });
   LoadHoldings();
+}
+
+void StoredCoflows::RecoverHistory(bool assume_current, RecoveryCallback callback) {
+  if (!assume_current) return facts_.RecoverHistory(assume_current, std::move(callback));
+  facts_.RecoverHistory(assume_current, [this, callback](const Result<RecoverySummary>& summary) {
+    if (!summary) return callback(summary);
+    quarantine_lifter_.LiftAll([callback, summary](const Result<>& lifted) {
+      callback(lifted.and_then([&] { return summary; }));
+    });
+  });
 }
 
 void StoredCoflows::LoadHoldings() {
@@ -176,6 +193,7 @@ void StoredCoflows::LoadHoldings() {
     repairer_.Start();
     for (const CopyId& id : std::exchange(flows_without_blobs_, {})) scrubber_.MarkUnreadable(id);
     owner_check_.StartTimeout();
+    quarantine_lifter_.HandleRecovery();
   });
 }
 
@@ -310,6 +328,7 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   sinks_.GetBuffers().drain.LimitIngressGauges(metrics);
   metrics.lead_coflows = lead_.GetCoflowCount();
   metrics.inbound_coflows = inventory_.GetUnreleasedCount();
+  metrics.quarantined_coflows = inventory_.GetQuarantinedKeys().size();
   metrics.receiving_coflows = receiver_.GetCoflowCount();
   metrics.outbound_coflows = sender_.CountCoflows();
   metrics.sending_coflows = sender_.GetSendingCount();

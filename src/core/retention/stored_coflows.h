@@ -14,6 +14,7 @@
 #include "core/retention/legacy_copy_reporter.h"
 #include "core/retention/list_requests.h"
 #include "core/retention/migration.h"
+#include "core/retention/quarantine.h"
 #include "core/retention/readers.h"
 #include "core/retention/receiver.h"
 #include "core/retention/release_adopter.h"
@@ -91,9 +92,7 @@ class StoredCoflows {
   void InitializeHistory(InitializationCallback callback) {
     facts_.InitializeHistory(std::move(callback));
   }
-  void RecoverHistory(bool assume_current, RecoveryCallback callback) {
-    facts_.RecoverHistory(assume_current, std::move(callback));
-  }
+  void RecoverHistory(bool assume_current, RecoveryCallback callback);
   [[nodiscard]] HistoryStatus GetHistoryStatus() const { return facts_.GetHistoryStatus(); }
 
   void SetDraining(bool is_draining);
@@ -110,6 +109,7 @@ class StoredCoflows {
   void EchoNonce(HostId peer, const StatusFrame& frame);
   // `table` has the facts of frame.absent_receiver.
   void AnswerForAbsentReceiver(HostId peer, OutcomeCheckFrame frame, const FactTable& table);
+  void HandleMerge(bool is_first);
   void HandleCaughtUp();
   void LoadHoldings();
   void AnswerHeartbeatsIfDrained();
@@ -153,7 +153,8 @@ class StoredCoflows {
   PeerMonitor holder_monitor_;
   Inventory inventory_;
   InventoryLoader loader_;
-  DirectoryOwnerCheck owner_check_{services_, inventory_, [this] { migration_.DropRecords(); }};
+  DirectoryOwnerCheck owner_check_{services_, inventory_};
+  QuarantineLifter quarantine_lifter_{services_, facts_, inventory_};
   ReleaseAdopter release_adopter_{services_, inventory_};
   Migration migration_;
   PeerMonitor receiver_monitor_;

@@ -11,6 +11,7 @@ Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
                      spec.id, spec.owner_uid, uid);
   }
   if (auto error = facts_.GetFencingError()) return tl::unexpected(std::move(*error));
+  if (const auto& error = migration_.GetRefusal()) return tl::unexpected(*error);
   // Flows stay readable after their lead is removed from the cluster.
   if (!services_.options.membership->Contains(spec.lead) && inventory_.IsKnown(ComputeKey(spec)) &&
       inventory_.FindHolding(ComputeKey(spec)) == nullptr) {

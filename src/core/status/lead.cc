@@ -440,6 +440,17 @@ std::vector<ExpectedFlow> Lead::ListLateFlows(CoflowKey key) const {
                                  : found->second.ListLateFlows(kMaxFlowCount);
 }
 
+std::vector<FlowId> Lead::ListOwnLateFlows(CoflowKey key) const {
+  std::vector<FlowId> flow_ids;
+  const auto found = coflows_.find(key);
+  if (found == coflows_.end() || !found->second.HasCurrentLateFlows()) return flow_ids;
+  for (const ExpectedFlow& flow : found->second.ListLateFlows(kMaxFlowCount)) {
+    if (flow.receiver == services_.options.host) flow_ids.push_back(flow.id);
+  }
+  std::ranges::sort(flow_ids);
+  return flow_ids;
+}
+
 void Lead::SetDraining(bool is_draining) {
   if (std::exchange(is_draining_, is_draining) || !is_draining || coflows_.empty()) return;
   for (auto& [key, coflow] : coflows_) coflow.HandleDrain();

@@ -45,6 +45,8 @@ class Lead {
   void RecordOutcomes();
 
   [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(CoflowKey key) const;
+  // The sorted ids of the late flows that this host was to receive, once the coflow has missed.
+  [[nodiscard]] std::vector<FlowId> ListOwnLateFlows(CoflowKey key) const;
   void Describe(CoflowListing& listing) const;
   // Those whose outcome, or whose resumption after a restart, waits for a commit.
   [[nodiscard]] size_t CountUncommittedCoflows() const;

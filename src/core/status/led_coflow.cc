@@ -795,6 +795,14 @@ void LedCoflow::HandleTimeout() {
   timer_.Set(expiry_);
 }
 
+// A later incarnation lacks the receivers' reports, and so counts every flow as late.
+bool LedCoflow::HasCurrentLateFlows() const {
+  const NodeServices& services = GetServices();
+  return announced_.IsFailure(spec_) &&
+         (end_time_ ||
+          (!is_deadline_lost_ && services.now < deadline_ + services.options.retry_period / 2));
+}
+
 std::vector<ExpectedFlow> LedCoflow::ListLateFlows(size_t max_count) const {
   std::vector<ExpectedFlow> late_flows;
   for (const auto& [receiver, flows] : list_.receivers) {

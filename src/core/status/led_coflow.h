@@ -85,6 +85,8 @@ class LedCoflow {
   // Whether LeadFact::is_acknowledged has yet to be written.
   [[nodiscard]] bool HasUnwrittenAcknowledgement() const;
   [[nodiscard]] bool IsSuccess() const { return announced_.IsSuccess(); }
+  // Whether the coflow has missed, and ListLateFlows names no flow whose release is forgotten.
+  [[nodiscard]] bool HasCurrentLateFlows() const;
   [[nodiscard]] LeadState GetState() const { return state_; }
   [[nodiscard]] const CoflowSpec& GetSpec() const { return spec_; }
   [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(size_t max_count) const;

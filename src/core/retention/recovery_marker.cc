@@ -1,0 +1,43 @@
+#include "core/retention/recovery_marker.h"
+
+#include "core/status/timing.h"
+#include "wire/facts.h"
+
+namespace coflow {
+
+void RecoveryMarker::Load(bool is_recovering) {
+  const auto fact = facts_.ReadFact<RecoveryFact>(kRecoveryFactId);
+  if (is_recovering) {
+    start_time_ = node_start_time_;
+  } else if (fact && fact->start_time) {
+    const bool has_rebooted = fact->start_time->clock_id != services_.options.clock_id;
+    start_time_ = has_rebooted ? node_start_time_ - fact->min_age : fact->start_time->time;
+  }
+  if (start_time_) WriteFact();
+}
+
+void RecoveryMarker::Clear() {
+  if (!std::exchange(start_time_, std::nullopt)) return;
+  timer_.Stop();
+  facts_.WriteFact(kRecoveryFactId, RecoveryFact{});
+}
+
+// A reboot loses at most half of the age.
+void RecoveryMarker::WriteFact() {
+  const Time start_time = start_time_.value_or(services_.now);
+  const Duration age = services_.now - start_time;
+  if (age > Scale(kMaxTimeout + services_.options.copy_retention, 1 + 2 * kClockRateTolerance))
+    return Clear();
+  facts_.WriteFact(kRecoveryFactId,
+                   RecoveryFact{ClockTime{services_.options.clock_id, start_time}, age});
+  timer_.Set(services_.now + std::max(age, services_.options.retry_period));
+}
+
+bool RecoveryMarker::MayHaveLostFacts(const CoflowSpec& spec, Time deadline) const {
+  if (!start_time_ || spec.recomputable || IsCurrentLead(services_, spec)) return false;
+  // The lead's clock has measured the age.
+  const Duration age = services_.now - (deadline - spec.timeout);
+  return services_.now - Scale(age, 1 + 2 * kClockRateTolerance) < *start_time_;
+}
+
+}  // namespace coflow

@@ -1,0 +1,30 @@
+// Remembers when `coflow recover` began this history. A coflow from before that can still be
+// running at its lead, although the recovered table lacks the release of its flows.
+#pragma once
+
+#include "core/replication/fact_log.h"
+
+namespace coflow {
+
+class RecoveryMarker {
+ public:
+  RecoveryMarker(NodeServices& services, FactLog& facts) : services_(services), facts_(facts) {}
+
+  // Call once the facts have every committed change. `is_recovering`: they were just inherited.
+  void Load(bool is_recovering);
+  void Clear();
+  // Whether a recovery can have lost facts about a coflow with this `deadline` on this host's
+  // clock.
+  [[nodiscard]] bool MayHaveLostFacts(const CoflowSpec& spec, Time deadline) const;
+
+ private:
+  void WriteFact();
+
+  NodeServices& services_;
+  FactLog& facts_;
+  const Time node_start_time_ = services_.now;
+  std::optional<Time> start_time_;  // See RecoveryFact. It errs on the late side.
+  Timer timer_{services_.timers, [this] { WriteFact(); }};
+};
+
+}  // namespace coflow

@@ -1,0 +1,69 @@
+// A Read names a flow as missing only if it cannot have been delivered.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+
+// Host 0 leads and keeps its holding, so it remembers the miss. Flow 2 is never sent.
+class MissingFlowTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    ScenarioTest::SetUp();
+    coflow = Create(0, {.timeout = 2s, .flows = {{1, 1, 2}, {2, 0, 2}}});
+    coflow.spec.retention = 1h;
+  }
+  void DeliverFlow() {
+    Open(coflow);
+    Send(coflow, coflow.flows[0], 100);
+    ASSERT_THAT(ReadVerified(coflow, 1, 100), ElementsAre(1));
+  }
+  std::vector<FlowId> ReadMissingFlows(HostId host, std::vector<FlowId> flow_ids) {
+    const Log read = GetHost(host).Submit(ReadRequest{coflow.spec, std::move(flow_ids)});
+    const auto* data = Finish(read).GetLast<FlowData>();
+    EXPECT_NE(data, nullptr);
+    return data != nullptr ? data->missing_flows : std::vector<FlowId>();
+  }
+  void ReleaseAndForget() {
+    ASSERT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+    cluster->RunFor(2 * NodeOptions().retry_period);
+    ASSERT_THAT(GetStatuses(GetHost(1).Submit(StatusRequest{coflow.spec})),
+                ElementsAre(Status::kMissed));
+  }
+
+  Coflow coflow;
+};
+
+TEST_F(MissingFlowTest, FlowWhoseReleaseIsForgottenIsNotMissing) {
+  DeliverFlow();
+  ReleaseAndForget();
+  for (const bool allows_unknown_status : {false, true}) {
+    EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}, allows_unknown_status})),
+              ErrorCode::kOutcomeUnknown);
+  }
+  EXPECT_THAT(ReadMissingFlows(0, {2}), ElementsAre(2));
+}
+
+TEST_F(MissingFlowTest, OldDiskDoesNotMakeAReleasedFlowMissing) {
+  DeliverFlow();
+  cluster->RunFor(2s);
+  const auto snapshot = GetHost(1).GetFileSystem().TakeSnapshot();
+  ReleaseAndForget();
+  GetHost(1).Kill();
+  GetHost(1).RestoreDisk(snapshot, RestoreKind::kFiles);
+  ASSERT_TRUE(GetHost(1).Start());
+  cluster->RunFor(3s);
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})), ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(MissingFlowTest, ReceiverWithoutTheListNamesTheFlowsOfARecentMiss) {
+  GetHost(1).Kill();
+  Open(coflow);
+  cluster->RunFor(3s);
+  ASSERT_TRUE(GetHost(1).Start());
+  EXPECT_THAT(ReadMissingFlows(1, {1}), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace coflow
