@@ -17,6 +17,7 @@ from audit_history import Record, load_records
 STATUS_RANKS = {"pending": 0, "admitted": 1, "demoted": 1, "complete": 2, "missed": 2}
 REFUSALS = {"UnavailableError", "ResourceExhaustedError"}
 UNCERTAIN_ERRORS = REFUSALS | {"OutcomeUnknownError"}
+RELEASE_REFUSALS = {"OutcomeUnknownError", "ResourceExhaustedError"}  # Nothing was released.
 # Any other error contradicts a valid request. Reads have their own rules.
 ALLOWED_ERRORS = defaultdict(
     lambda: UNCERTAIN_ERRORS,
@@ -504,7 +505,8 @@ class Checker:
         released: set[int] = set()  # Confirmed before the read began.
         possibly_released: set[int] = set()  # Requested before the read returned.
         for release in releases:
-            if release.request["time"] <= result["time"]:
+            has_no_effect = release.result.get("error") in RELEASE_REFUSALS
+            if release.request["time"] <= result["time"] and not has_no_effect:
                 possibly_released.update(release.request["flows"] or flow_ids)
             if release.has_succeeded() and release.result["time"] <= request["time"]:
                 released.update(release.request["flows"] or flow_ids)

@@ -204,6 +204,43 @@ TEST_F(CheckerTest, FindsADeliveryAfterARelease) {
   EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/read-after-release"));
 }
 
+TEST_F(CheckerTest, OnlyAReleaseThatMayHaveHadAnEffectExplainsAFailedRead) {
+  const auto add_failed_requests = [&](int time_ms, ErrorCode release_error, ErrorCode read_error) {
+    AddEvent(time_ms, {.kind = kRelease, .host = 0});
+    AddEvent(time_ms, {.kind = kReleaseResult, .host = 0, .error = release_error});
+    AddEvent(time_ms, {.kind = kRead, .host = 0});
+    AddEvent(time_ms, {.kind = kReadResult, .host = 0, .error = read_error, .flags = kFinalFlag});
+  };
+  AddCompletion();
+  const EventBuffer completion = history_;
+  add_failed_requests(2100, ErrorCode::kOutcomeUnknown, ErrorCode::kNotFound);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/false-release"));
+  history_ = completion;
+  add_failed_requests(2100, ErrorCode::kUnavailable, ErrorCode::kNotFound);
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+  add_failed_requests(2200, ErrorCode::kUnavailable, ErrorCode::kDataLoss);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/lost-data"));
+}
+
+TEST_F(CheckerTest, RecoveryMayReturnAnEarlierReleasedFlowOnlyWithoutAStatus) {
+  const auto add_release = [&](int time_ms) {
+    AddEvent(time_ms, {.kind = kRelease, .host = 0});
+    AddEvent(time_ms, {.kind = kReleaseResult, .host = 0});
+  };
+  AddCompletion();
+  add_release(2100);
+  AddEvent(2200, {.kind = kRecovery, .host = 0});
+  AddEvent(2300, {.kind = kDelivery, .host = 0});
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+  const EventBuffer recovery = history_;
+  AddEvent(2400, {.kind = kDelivery, .host = 0, .status = Status::kComplete});
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/read-after-release"));
+  history_ = recovery;
+  add_release(2400);
+  AddEvent(2500, {.kind = kDelivery, .host = 0});
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/read-after-release"));
+}
+
 TEST_F(CheckerTest, FindsADeliveredAttemptThatWasNotAcknowledged) {
   AddEvent(1, {.kind = kSend, .host = 1, .detail = 11});
   AddEvent(800, {.kind = kSendResult, .host = 1, .detail = 11});
