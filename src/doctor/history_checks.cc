@@ -29,6 +29,15 @@ Finding CheckHistory(const nlohmann::json& history) {
   return finding;
 }
 
+Finding CheckDirectoryId(const nlohmann::json& info) {
+  const std::string message =
+      "the data directory has id " + info.at("directory_id").get<std::string>();
+  if (info.at("detects_restores") == true) return {"directory_id", Severity::kOk, message};
+  return {"directory_id", Severity::kWarning,
+          message + ", but its file system cannot tell a restored backup from the original",
+          "Delete the file directory_id after every restore, or use ext4, XFS or btrfs."};
+}
+
 Finding CheckQuarantine(const nlohmann::json& node) {
   const auto count = node.value<uint64_t>("quarantined_coflows", 0);
   if (count == 0) return {"quarantine", Severity::kOk, "no coflow is quarantined"};
@@ -51,9 +60,10 @@ Finding CheckOrphans(const nlohmann::json& node) {
 }  // namespace
 
 std::vector<Finding> CheckDurability(const nlohmann::json& info) {
-  if (!info.contains("history")) return {};  // The daemon is of 0.6.0, until its restart.
-  return {CheckHistory(info.at("history")), CheckQuarantine(info.at("node")),
-          CheckOrphans(info.at("node"))};
+  // The node has no data directory, or the daemon is still that of 0.6.0.
+  if (!info.contains("directory_id")) return {};
+  return {CheckDirectoryId(info), CheckHistory(info.at("history")),
+          CheckQuarantine(info.at("node")), CheckOrphans(info.at("node"))};
 }
 
 }  // namespace coflow

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <poll.h>
-#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -47,12 +46,6 @@ Finding CheckSocketBuffer(const nlohmann::json& info) {
         "more CPU.";
   }
   return finding;
-}
-
-bool HasBirthTime(const std::filesystem::path& path) {
-  struct statx status {};
-  return statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) == 0 &&
-         (status.stx_mask & STATX_BTIME) != 0;
 }
 
 // Overwrites allocated blocks, as the log does, so that a sync carries no metadata.
@@ -174,10 +167,6 @@ std::vector<Finding> CheckDisk(const std::filesystem::path& data_directory) {
   } else if (free_bytes < kLowFreeBytes) {
     disk.severity = Severity::kWarning;
     disk.remedy = "Free space, or release complete coflows; a full disk refuses new ones.";
-  } else if (!HasBirthTime(data_directory)) {
-    disk = {"disk", Severity::kWarning,
-            disk.message + ", but keeps no birth times, so a restored backup can go unnoticed",
-            "Delete directory_id after every restore, or use ext4, XFS or btrfs."};
   }
   return {disk, CheckSyncLatencyWithTimeout(data_directory)};
 }

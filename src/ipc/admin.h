@@ -15,7 +15,7 @@ enum class AdminCommand : uint8_t {
   // "client_count", "wakeups"}, "iteration_seconds" and "iteration_cpu_seconds":
   // {"upper_bounds", "counts"}}.
   // It also has "services": [{"name", "owner_uid", ...}], of which only root and the daemon's user
-  // see those of other users; "directory_id" (hexadecimal, or null without a data directory); and
+  // see those of other users; with a data directory, "directory_id" and "detects_restores"; and
   // "history": {"state", "message", "missing_hosts"} (see HistoryStatus).
   kGetInfo,
   // Result: {"hosts": [{"id", "name"}]}. If root or the daemon's user sets the argument

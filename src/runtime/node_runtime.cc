@@ -99,6 +99,7 @@ Result<> NodeRuntime::OpenStorage() {
   auto file_system = OpenDataDirectory(options_.data_directory, host_, *keyring);
   if (!file_system) return tl::unexpected(file_system.error());
   file_system_ = *file_system;
+  detects_restores_ = file_system_->GetInodeIdentity(".").value_or(InodeIdentity{}).generation != 0;
   if (config_.shaping.enabled) {
     disk_faults_ = std::make_shared<DiskFaults>();
     file_system = InjectDiskFaults(std::move(*file_system), disk_faults_);

@@ -194,6 +194,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   std::optional<ThreadedExecutor> executor_;
   std::shared_ptr<FileSystem> file_system_;
   std::unique_ptr<DiskStore> store_;  // Null without a data directory.
+  bool detects_restores_ = false;     // Whether its file system tells a copy from the original.
   StoreHealthLogger store_health_;
   Time disk_check_time_;
   std::unique_ptr<Link> link_;

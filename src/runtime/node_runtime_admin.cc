@@ -142,8 +142,6 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"link_mbps", host_.link_mbps},
       {"mtu", config_.node.mtu},
       {"data_directory", options_.data_directory},
-      {"directory_id", store_ ? nlohmann::json(fmt::format("{:016x}", store_->GetDirectoryId()))
-                              : nlohmann::json()},
       {"history", DescribeHistory(node_->GetHistoryStatus())},
       {"storage_quota_bytes", config_.node.storage_quota_bytes},
       {"user_quota_share", config_.node.user_quota_share},
@@ -152,6 +150,10 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"socket_buffer_bytes", link_->GetReceiveCapacity()},
       {"requested_socket_buffer_bytes", config_.node.socket_buffer_bytes},
       {"write_error", write_error ? nlohmann::json(*write_error) : nlohmann::json()}};
+  if (store_) {
+    info["directory_id"] = fmt::format("{:016x}", store_->GetDirectoryId());
+    info["detects_restores"] = detects_restores_;
+  }
   if (const auto error = node_->GetFencingError()) info["fencing_error"] = error->message;
   for (const auto& [name, histogram] : {std::pair("iteration_seconds", iterations_.GetDurations()),
                                         {"iteration_cpu_seconds", iterations_.GetCpuTimes()}}) {

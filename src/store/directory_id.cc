@@ -26,8 +26,8 @@ std::string FormatIdFile(const IdFile& contents) {
   const std::string text = fmt::format(
       "coflow-directory 1\nid {:016x}\nfile {:016x} {:016x}\ndirectory {:016x} {:016x}\n"
       "log {:016x} {:016x} {:016x}\nstopped {:d}\n",
-      id, contents.file.number, contents.file.birth_time_ns, contents.directory.number,
-      contents.directory.birth_time_ns, position.segment_index, position.offset, position.salt,
+      id, contents.file.number, contents.file.generation, contents.directory.number,
+      contents.directory.generation, position.segment_index, position.offset, position.salt,
       is_stopped);
   return fmt::format("{}checksum {:016x}\n", text, ComputeChecksum(std::as_bytes(std::span(text))));
 }
@@ -38,8 +38,8 @@ std::optional<IdFile> ParseIdFile(const std::string& text) {
   std::istringstream input(text);
   std::string keyword;  // The comparison below verifies the keywords, the version and the checksum.
   input >> std::hex >> keyword >> keyword >> keyword >> id >> keyword >> contents.file.number >>
-      contents.file.birth_time_ns >> keyword >> contents.directory.number >>
-      contents.directory.birth_time_ns >> keyword >> position.segment_index >> position.offset >>
+      contents.file.generation >> keyword >> contents.directory.number >>
+      contents.directory.generation >> keyword >> position.segment_index >> position.offset >>
       position.salt >> keyword >> is_stopped;
   if (id == 0 || FormatIdFile(contents) != text) return std::nullopt;
   return contents;
@@ -102,13 +102,6 @@ SaveResult SaveIdFile(FileSystem& file_system, const DirectoryIdRecord& record) 
   return {OverwriteIdFile(file_system, record), false};
 }
 
-// A newer kernel can report a birth time that the earlier one did not.
-bool IsSameInode(const InodeIdentity& recorded, const InodeIdentity& current) {
-  return recorded.number == current.number &&
-         (recorded.birth_time_ns == current.birth_time_ns ||
-          (recorded.birth_time_ns == 0 && recorded.number != 0));
-}
-
 bool HasReached(const CommitPosition& position, const CommitPosition& recorded) {
   if (position.segment_index != recorded.segment_index)
     return position.segment_index > recorded.segment_index;
@@ -128,10 +121,8 @@ Result<std::optional<DirectoryIdRecord>> LoadDirectoryId(FileSystem& file_system
   if (!recorded) return std::nullopt;
   const Result<IdFile> current = BuildIdFile(file_system, kDirectoryIdFileName, recorded->record);
   COFLOW_STORE_TRY(current);
-  if (!IsSameInode(recorded->file, current->file) ||
-      !IsSameInode(recorded->directory, current->directory)) {
+  if (recorded->file != current->file || recorded->directory != current->directory)
     return std::nullopt;
-  }
   return recorded->record;
 }
 
@@ -204,19 +195,18 @@ void DirectoryIdWriter::ScheduleRewrite() {
   });
 }
 
-// The blob lane, because no commit may wait for these syncs.
 void DirectoryIdWriter::SubmitWrite(std::function<void(Result<>)> on_done) {
   record_.position = get_log_state_().durable_position;
   const auto result = std::make_shared<SaveResult>();
-  executor_.Submit(IoLane::kBlob, {.work = [file_system = file_system_, record = record_,
-                                            result] { *result = SaveIdFile(*file_system, record); },
-                                   .completion =
-                                       [this, result, on_done = std::move(on_done)] {
-                                         has_failed_ = !result->is_replaced;
-                                         on_done(result->saved);
-                                       },
-                                   .byte_count = kMaxIdFileBytes,
-                                   .sync_count = 2});
+  executor_.Submit(IoLane::kDirectoryId,
+                   {.work = [file_system = file_system_, record = record_,
+                             result] { *result = SaveIdFile(*file_system, record); },
+                    .completion =
+                        [this, result, on_done = std::move(on_done)] {
+                          has_failed_ = !result->is_replaced;
+                          on_done(result->saved);
+                        },
+                    .sync_count = 2});
 }
 
 }  // namespace coflow

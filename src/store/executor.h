@@ -8,9 +8,9 @@
 namespace coflow {
 
 // Jobs of one lane run one at a time, in submission order. The lanes are independent. kRead is for
-// the readers of the store's payloads.
-enum class IoLane : uint8_t { kLog, kBlob, kRead };
-inline constexpr int kIoLaneCount = 3;
+// the readers of the store's payloads, and kDirectoryId for syncs that nothing else may wait for.
+enum class IoLane : uint8_t { kLog, kBlob, kRead, kDirectoryId };
+inline constexpr int kIoLaneCount = 4;
 
 struct Job {
   std::function<void()> work;        // Blocking I/O; may run on any thread.

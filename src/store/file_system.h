@@ -62,7 +62,10 @@ struct FileInfo {
 // file system does not keep it.
 struct InodeIdentity {
   uint64_t number = 0;
-  uint64_t birth_time_ns = 0;
+  // Tells apart the files that reuse a number: the birth time, or else a hash of the file handle.
+  uint64_t generation = 0;
+
+  bool operator==(const InodeIdentity&) const = default;
 };
 
 using SegmentVerifier = std::function<Result<>(uint64_t segment_index)>;

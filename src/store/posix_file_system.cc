@@ -232,6 +232,17 @@ bool HasPersistentInodeNumbers(const struct statfs& file_system) {
   return std::ranges::count(kTypes, static_cast<uint32_t>(file_system.f_type)) > 0;
 }
 
+// The handle of a deleted file never matches a new one with the same inode number; see
+// name_to_handle_at(2). Returns 0 if the file system or a system call filter offers no handles.
+uint64_t HashFileHandle(int directory, const std::string& name) {
+  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
+  auto* handle = reinterpret_cast<file_handle*>(buffer.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  if (name_to_handle_at(directory, name.c_str(), handle, &mount_id, 0) != 0) return 0;
+  return ComputeChecksum(buffer);
+}
+
 // Names are resolved in the locked directory, never in another one that has taken over its path.
 class PosixFileSystem final : public FileSystem {
  public:
@@ -309,12 +320,14 @@ class PosixFileSystem final : public FileSystem {
               &status) != 0) {
       return MakeSystemError("stat", path);
     }
+    const bool is_persistent = HasPersistentInodeNumbers(file_system);
     InodeIdentity identity;
-    if ((status.stx_mask & STATX_INO) != 0 && HasPersistentInodeNumbers(file_system))
-      identity.number = status.stx_ino;
+    if (is_persistent && (status.stx_mask & STATX_INO) != 0) identity.number = status.stx_ino;
     if ((status.stx_mask & STATX_BTIME) != 0) {
-      identity.birth_time_ns = static_cast<uint64_t>(status.stx_btime.tv_sec) * std::nano::den +
-                               status.stx_btime.tv_nsec;
+      identity.generation = static_cast<uint64_t>(status.stx_btime.tv_sec) * std::nano::den +
+                            status.stx_btime.tv_nsec;
+    } else if (is_persistent) {
+      identity.generation = HashFileHandle(GetDirectoryDescriptor(), name);
     }
     return identity;
   }

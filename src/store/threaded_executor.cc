@@ -46,6 +46,8 @@ ThreadedExecutor::ThreadedExecutor(std::function<void()> wake) : state_(std::mak
     start_thread("store-log", [state = state_] { state->RunLane(state->GetLane(IoLane::kLog)); });
     start_thread("store-blob", [state = state_] { state->RunLane(state->GetLane(IoLane::kBlob)); });
     start_thread("store-read", [state = state_] { state->RunLane(state->GetLane(IoLane::kRead)); });
+    start_thread("store-id",
+                 [state = state_] { state->RunLane(state->GetLane(IoLane::kDirectoryId)); });
     start_thread("store-timer", [state = state_] { state->RunTimers(); });
   } catch (...) {
     Stop();  // Destroying a joinable thread would abort the process.

@@ -180,7 +180,11 @@ TEST_F(OperationTest, AnotherUserIsDenied) {
     EXPECT_EQ(client->CreateSpec({.timeout = 1s}).value().owner_uid, 65534);
     AdminClient admin = AdminClient::Connect(socket_path).value();
     EXPECT_TRUE(IsOk(admin.Execute(AdminCommand::kGetInfo)));
-    EXPECT_TRUE(HasError(admin.Execute(AdminCommand::kDrain), ErrorCode::kPermissionDenied));
+    for (const AdminCommand command :
+         {AdminCommand::kDrain, AdminCommand::kInitializeHistory, AdminCommand::kRecoverHistory,
+          AdminCommand::kListOrphans, AdminCommand::kReadOrphan, AdminCommand::kPruneOrphans}) {
+      EXPECT_TRUE(HasError(admin.Execute(command), ErrorCode::kPermissionDenied));
+    }
   }).join();
   ExpectBytes(coflow);
   EXPECT_EQ(std::filesystem::status(cluster_->GetDataDirectory(0)).permissions(),

@@ -199,8 +199,8 @@ class PosixDirectoryIdTest : public testing::TestWithParam<DirectoryOperation> {
     // NOLINTNEXTLINE(cert-env33-c, concurrency-mt-unsafe): the operator's tools are under test.
     return std::system(fmt::format("cd '{}' && {}", root_, command).c_str());
   }
-  [[nodiscard]] bool HasBirthTimes() const {
-    return OpenPosixFileSystem(root_).value()->GetInodeIdentity(".").value().birth_time_ns != 0;
+  [[nodiscard]] bool HasGenerations() const {
+    return OpenPosixFileSystem(root_).value()->GetInodeIdentity(".").value().generation != 0;
   }
   // Returns the directory's id.
   uint64_t StartAndCommit() {
@@ -238,7 +238,7 @@ INSTANTIATE_TEST_SUITE_P(
     }));
 
 TEST_P(PosixDirectoryIdTest, KeepsTheIdOnlyIfNothingIsRestored) {
-  if (!HasBirthTimes()) GTEST_SKIP() << "the file system keeps no birth times";
+  if (!HasGenerations()) GTEST_SKIP() << "the file system cannot tell a copy from the original";
   const uint64_t id = StartAndCommit();
   ASSERT_EQ(RunShell("cp -a data backup && cp -al data links"), 0);
   ASSERT_EQ(StartAndCommit(), id);

@@ -29,7 +29,7 @@ class ManualExecutor final : public Executor {
     return true;
   }
   void RunJobs() {
-    while (RunJob(IoLane::kLog) || RunJob(IoLane::kBlob)) {
+    while (RunJob(IoLane::kLog) || RunJob(IoLane::kBlob) || RunJob(IoLane::kDirectoryId)) {
     }
   }
   void FireTimers() {
