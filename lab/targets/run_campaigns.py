@@ -51,7 +51,7 @@ def run_seeds(program: Path, mix: str, seeds: range) -> tuple[Counter[str], list
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first_seed", type=int)
-    parser.add_argument("--program", type=Path, default=Path("build/bin/coflow"))
+    parser.add_argument("--coflow", type=Path, default=Path("build/bin/coflow"), help="the program")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--scale", type=float, default=1, help="multiplies every seed count")
     parser.add_argument("--mixes", nargs="+", choices=SEED_COUNTS, default=list(SEED_COUNTS))
@@ -62,7 +62,7 @@ def main() -> int:
             seed_count = round(SEED_COUNTS[mix] * arguments.scale)
             seeds = range(arguments.first_seed, arguments.first_seed + seed_count)
             batches = [
-                executor.submit(run_seeds, arguments.program, mix, seeds[i : i + BATCH_SIZE])
+                executor.submit(run_seeds, arguments.coflow, mix, seeds[i : i + BATCH_SIZE])
                 for i in range(0, seed_count, BATCH_SIZE)
             ]
             totals: Counter[str] = Counter()
