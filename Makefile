@@ -55,7 +55,7 @@ test: build-tests
 # the default is an environment that micromamba creates.
 test-dask: build-tests $(DASK_PYTHON)
 	PYTHONPATH=$(CURDIR)/build/python COFLOW_BUILD_DIRECTORY=$(CURDIR)/build \
-	  $(DASK_PYTHON) -B -m pytest -q tests/python/test_dask.py
+	  $(DASK_PYTHON) -B -m pytest -q tests/python/test_dask*.py
 
 # For the scripts that test upgrades. Without the Git history, those report that they cannot run.
 build-releases:

@@ -4,8 +4,8 @@ endif()
 
 find_package(Python REQUIRED COMPONENTS Interpreter)
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
-# `make test-dask` runs this one, with an interpreter that has Dask.
-list(FILTER test_files EXCLUDE REGEX "/test_dask\\.py$")
+# `make test-dask` runs these, with an interpreter that has Dask.
+list(FILTER test_files EXCLUDE REGEX "/test_dask[^/]*$")
 if(NOT COFLOW_BUILD_GRPC)
   list(FILTER test_files EXCLUDE REGEX "/test_grpc_bridge\\.py$")
 endif()

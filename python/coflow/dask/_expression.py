@@ -15,6 +15,7 @@ from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
 from dask.task_spec import Task, TaskRef
 
 from coflow.dask._coordinator import get_barrier_key
+from coflow.dask._hash_shuffle import register_hash_shuffle
 from coflow.dask._merge import register_merge
 from coflow.dask._tasks import receive_partition, split_partition, start_shuffle
 from coflow.dask._values import ShuffleOptions, ShufflePlan
@@ -163,5 +164,6 @@ def register_shuffle_method() -> None:
     """Wraps each function of Dask that interprets the method's name, as Dask has no registry."""
     _patch_shuffle()
     _patch_optimizer()
+    register_hash_shuffle(_is_selected)
     register_merge(METHOD_NAME, _is_selected)
     _patch_bag()

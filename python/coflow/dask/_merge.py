@@ -4,48 +4,11 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-import numpy
-import pandas
-from dask.dataframe.dask_expr._merge import BlockwiseMerge, HashJoinP2P, Merge
-from dask.dataframe.dask_expr._shuffle import (
-    AssignPartitioningIndex,
-    Shuffle,
-    _is_numeric_cast_type,
-)
+from dask.dataframe.dask_expr._merge import BlockwiseMerge, BroadcastJoin, HashJoinP2P, Merge
+from dask.dataframe.dask_expr._repartition import Repartition
+from dask.dataframe.dask_expr._shuffle import ShuffleBase
 
-from coflow.dask._frames import list_levels
-
-_OUTPUT_COLUMN = "_partitions"
-
-
-def _select_keys(frame: Any, keys: list[Any], uses_index: bool) -> Any:
-    """`keys` has the indexes of levels if `uses_index`, and otherwise column or level names."""
-    levels = list_levels(frame.index)
-
-    def get_values(key: Any) -> Any:
-        if uses_index:
-            return levels[key]
-        return frame[key] if key in frame.columns else levels[frame.index.names.index(key)]
-
-    return pandas.DataFrame(
-        {index: get_values(key).array for index, key in enumerate(keys)}, index=frame.index
-    )
-
-
-class AssignMergePartition(AssignPartitioningIndex):
-    """Dask hashes a key as a number only if its meta is numeric; unknown categories are not."""
-
-    @staticmethod
-    def operation(
-        frame: Any, keys: list[Any], column: str, output_count: int, meta: Any, uses_index: bool
-    ) -> Any:
-        meta_dtypes = _select_keys(meta, keys, uses_index).dtypes
-        dtypes = {
-            key: numpy.float64 for key, dtype in meta_dtypes.items() if _is_numeric_cast_type(dtype)
-        }
-        values = _select_keys(frame, keys, uses_index).astype(dtypes, errors="ignore")
-        # Given values instead of labels, this converts each key whose actual dtype is numeric.
-        return AssignPartitioningIndex.operation(frame, values, column, output_count, meta, False)
+from coflow.dask._hash_shuffle import shuffle_by_keys
 
 
 def _select_levels(merge: Any, frame: Any) -> list[int]:
@@ -61,21 +24,24 @@ def _select_levels(merge: Any, frame: Any) -> list[int]:
 def _shuffle_input(join: Any, frame: Any, keys: Any, uses_index: bool, method: str) -> Any:
     labels = keys if isinstance(keys, list) else [keys]
     keys = _select_levels(join, frame) if uses_index else labels
-    assignment = AssignMergePartition(
-        frame, keys, _OUTPUT_COLUMN, join.npartitions, frame._meta, uses_index
+    return shuffle_by_keys(
+        frame, keys, uses_index, join.npartitions, method=method, original_partitioning_index=labels
     )
-    shuffle = Shuffle(
-        assignment,
-        _OUTPUT_COLUMN,
-        join.npartitions,
-        method=method,
-        original_partitioning_index=labels,
-    )
-    return shuffle[list(frame.columns)]
+
+
+def _avoid_hashed_broadcast(merge: Any) -> Any:
+    """Except in an inner join, a broadcast of several partitions matches them by Dask's hash."""
+    side = merge.broadcast_side
+    if side == "left" and merge.how == "leftsemi":
+        return merge.substitute_parameters({"broadcast": False})
+    single_partition = Repartition(merge.operand(side), new_partitions=1)
+    inputs = {"left": merge._bcast_left, "right": merge._bcast_right, side: single_partition}
+    return BlockwiseMerge(inputs["left"], inputs["right"], **merge.kwargs)
 
 
 def register_merge(method: str, is_selected: Callable[[str | None], bool]) -> None:
     lower_builtin = Merge._lower
+    is_builtin_partitioned = Merge._on_condition_already_partitioned
     is_builtin_broadcast_join = Merge.is_broadcast_join.func
 
     def substitute_p2p(merge: Any) -> Any:
@@ -87,13 +53,25 @@ def register_merge(method: str, is_selected: Callable[[str | None], bool]) -> No
         # For other methods Dask omits the shuffle of a side that it takes for partitioned by the
         # key, although that side can have other hashes or have been repartitioned.
         join = lower_builtin(substitute_p2p(merge))
+        if isinstance(join, BroadcastJoin) and merge.how != "inner":
+            # Dask shuffles the broadcast side with the default method.
+            if is_selected(merge.shuffle_method) or is_selected(None):
+                return _avoid_hashed_broadcast(merge)
         if not (is_selected(merge.shuffle_method) and isinstance(join, HashJoinP2P)):
             return join
         left = _shuffle_input(join, join.left, join.shuffle_left_on, join.left_index, method)
         right = _shuffle_input(join, join.right, join.shuffle_right_on, join.right_index, method)
         return BlockwiseMerge(left, right, **merge.kwargs)
 
+    def is_partitioned(merge: Any, frame: Any, keys: Any) -> bool:
+        """Dask's hash of the other side need not match the partitions of a shuffle by `method`."""
+        return is_builtin_partitioned(merge, frame, keys) and not any(
+            is_selected(node.shuffle_method if isinstance(node, Merge) else node.method)
+            for node in frame.find_operations((Merge, ShuffleBase))
+        )
+
     Merge._lower = lower_merge
+    Merge._on_condition_already_partitioned = is_partitioned
     # Dask considers a broadcast join only for the methods that it knows.
     Merge.is_broadcast_join = functools.cached_property(
         lambda merge: is_builtin_broadcast_join(substitute_p2p(merge))
