@@ -20,6 +20,10 @@ constexpr auto kConnectionPollInterval = std::chrono::milliseconds(20);
 constexpr size_t kMaxStatusBytes = 64 << 10;
 // The most that gRPC accepts. Beyond its limit, it fails every call of the connection.
 constexpr int kMaxTrailerBytes = 16 << 20;
+// A server does the same beyond its limit on a call's headers. The default is 8 KiB, of which this
+// leaves 2 KiB for the headers that gRPC and the bridge add.
+constexpr size_t kMaxSharedHeaderBytes = 6 << 10;
+constexpr size_t kHeaderOverheadBytes = 32;  // RFC 9113, section 6.5.2.
 
 std::shared_ptr<grpc::Channel> CreateBackendChannel(const ShardBridgeOptions& options) {
   grpc::ChannelArguments arguments;
@@ -37,6 +41,7 @@ std::shared_ptr<grpc::Channel> CreateBackendChannel(const ShardBridgeOptions& op
   // server still gets the deadline.
   arguments.SetInt(GRPC_ARG_ENABLE_DEADLINE_CHECKS, options.ignores_cancellation ? 1 : 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);  // No two channels share a connection.
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   // Without a service config, gRPC repeats only a call that the server has never seen, as after a
   // GOAWAY. The gather's lead owns every other retry.
@@ -55,6 +60,16 @@ Result<> AddCallMetadata(const Request& request, grpc::ClientContext& context) {
   context.AddMetadata("coflow-caller-uid", std::to_string(request.GetCallerUid()));
   context.AddMetadata("coflow-id", std::to_string(request.GetCoflowId()));
   return {};
+}
+
+// An upper bound. Some servers count a binary value in base64.
+size_t CountHeaderBytes(const Request& request, std::string_view method) {
+  size_t byte_count = method.size();
+  for (const auto& [key, value] : request.GetMetadata()) {
+    const size_t value_size = key.ends_with("-bin") ? (value.size() + 2) / 3 * 4 : value.size();
+    byte_count += key.size() + value_size + kHeaderOverheadBytes;
+  }
+  return byte_count;
 }
 
 }  // namespace
@@ -95,10 +110,7 @@ Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
 }
 
 ShardBridge::ShardBridge(Client& client, ShardBridgeOptions options)
-    : client_(client),
-      options_(std::move(options)),
-      channel_(CreateBackendChannel(options_)),
-      stub_(channel_) {}
+    : client_(client), options_(std::move(options)), channel_(CreateBackendChannel(options_)) {}
 
 ShardBridge::~ShardBridge() {
   client_.StopServing(options_.service);
@@ -178,8 +190,10 @@ void ShardBridge::SendCallOnceConnected(const std::shared_ptr<BackendCall>& call
       (options_.ignores_cancellation ? kMaxGatherTimeout : request.GetDeadline() - Clock::now()));
   const std::string_view payload = request.GetPayload();
   const grpc::Slice slice(payload.data(), payload.size());
-  call->reader =
-      stub_.PrepareUnaryCall(&call->context, call->method, {&slice, 1}, loop_.GetQueue());
+  // A call that may fail its connection gets one of its own, which its context keeps.
+  const bool is_isolated = CountHeaderBytes(request, call->method) > kMaxSharedHeaderBytes;
+  grpc::GenericStub stub(is_isolated ? CreateBackendChannel(options_) : channel_);
+  call->reader = stub.PrepareUnaryCall(&call->context, call->method, {&slice, 1}, loop_.GetQueue());
   call->reader->StartCall();
   call->reader->Finish(&call->response, &call->status,
                        MakeTag([this, call](bool /*is_ok*/) { AnswerCall(*call); }));

@@ -52,7 +52,6 @@ class ShardBridge {
   StatusEncoder status_encoder_;
   CallCounter calls_;
   const std::shared_ptr<grpc::Channel> channel_;
-  grpc::GenericStub stub_;
   CompletionLoop loop_;
 };
 

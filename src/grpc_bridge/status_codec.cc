@@ -37,6 +37,7 @@ ErrorCode ConvertToErrorCode(const grpc::Status& status) {
     case grpc::NOT_FOUND:
       return ErrorCode::kNotFound;
     case grpc::INTERNAL:
+    case grpc::UNKNOWN:  // Of an exception in the handler.
       return ErrorCode::kInternal;
     case grpc::DATA_LOSS:
       return ErrorCode::kDataLoss;

@@ -32,6 +32,7 @@ FAILOVER_CODES = [
     Code.NOT_FOUND,
     Code.INTERNAL,
     Code.DATA_LOSS,
+    Code.UNKNOWN,
 ]
 
 
@@ -515,6 +516,18 @@ def test_oversized_status_fails_only_its_own_call(deployment: Deployment) -> Non
     release = handler.started_calls.get(timeout=TIMEOUT)
     deployment.backends[1].handler = make_failing_handler(Code.ABORTED, "a" * 70_000, b"", [])
     assert deployment.gather([[1]])[0][0].error.code == Code.RESOURCE_EXHAUSTED.value[0]
+    release.set()
+    assert read_stream(stream)[0][0].reply == b"query"
+
+
+def test_oversized_metadata_fails_only_its_own_call(deployment: Deployment, lead: Any) -> None:
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]], request=b"query")
+    release = handler.started_calls.get(timeout=TIMEOUT)
+    (reply,) = lead.gather(
+        "search", [1], timeout=TIMEOUT, metadata={"token": "x" * 8000, "coflow-grpc-method": METHOD}
+    )
+    assert isinstance(reply.error, coflow.ResourceExhaustedError)
     release.set()
     assert read_stream(stream)[0][0].reply == b"query"
 
