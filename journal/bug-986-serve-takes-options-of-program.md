@@ -1,6 +1,6 @@
 # K986: Without `--`, `serve` removes those arguments of its program that it knows as options
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients.
@@ -9,9 +9,8 @@ Severity: wrong answer
 
 **Cause.** CLI11 accepts options between positional arguments.
 
-**Untested fix,** in `lab/experiments/metadata-serve-and-removal.patch`.
-The command is refused unless the program and its arguments are the end of the command line.
+**Fix.** The command is refused unless the program and its arguments are the end of the command line.
 
 **Cost.** `coflow serve NAME cat --threads 4`, a form that the manual never showed, is now an error.
 
-**Tests.** `clients/serve_takes_options_of_program` is expected to fail.
+**Tests.** `CliLiteralArgumentsTest.ServeRefusesAnAmbiguousOptionAfterItsProgram`. Script: `clients/serve_takes_options_of_program`.

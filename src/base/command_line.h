@@ -3,6 +3,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <charconv>
 #include <string>
 #include <vector>
@@ -63,6 +64,23 @@ inline bool TakesNextArgument(const CLI::App& command, const std::string& argume
   return false;
 }
 
+// Unless "--" precedes the positional PROGRAM, CLI11 removes "--" and the command's options from
+// the program's arguments. `command` has parsed `arguments`.
+inline void RequireIntactProgram(const CLI::App& command,
+                                 const std::vector<std::string>& arguments) {
+  const CLI::Option* program = command.get_option_no_throw("PROGRAM");
+  if (program == nullptr || program->empty()) return;
+  const std::vector<std::string>& words = program->results();
+  const auto is_program = [&](const CLI::Option* option) { return option == program; };
+  const std::vector<CLI::Option*>& options = command.parse_order();
+  if (std::all_of(std::ranges::find_if(options, is_program), options.end(), is_program) &&
+      std::equal(words.rbegin(), words.rend(), arguments.rbegin())) {
+    return;
+  }
+  throw CLI::ValidationError("an option follows PROGRAM " + words.front() +
+                             "; write the command's options, then --, then PROGRAM");
+}
+
 // Replaces CLI::App::parse, and throws the same exceptions.
 inline void ParseCommandLine(CLI::App& app, int argc, const char* const* argv) {
   RequireDecimalIntegers(app);
@@ -88,6 +106,7 @@ inline void ParseCommandLine(CLI::App& app, int argc, const char* const* argv) {
     }
   }
   app.parse(std::vector(arguments.rbegin(), arguments.rend()));
+  RequireIntactProgram(*command, arguments);
 }
 
 }  // namespace coflow

@@ -42,6 +42,17 @@ TEST_F(CliLiteralArgumentsTest, PassesArgumentsAndPaddedNumbersUnchanged) {
   EXPECT_EQ(RunOn(0, {"open", "--flows", "010", "--json"}).ParseJson()["flow_count"], 10);
 }
 
+TEST_F(CliLiteralArgumentsTest, ServeRefusesAnAmbiguousOptionAfterItsProgram) {
+  for (const auto& [first, second] :
+       {std::pair("--allow-all-users", "query"), std::pair("--threads=4", "query"),
+        std::pair("--", "query"), std::pair("--socket", "echo")}) {
+    CliProcess service(directory_, {"serve", "test", "echo", first, second});
+    const auto result = service.Wait();
+    EXPECT_EQ(result.code, ExitCode::kUsage) << first;
+    EXPECT_THAT(result.errors, testing::HasSubstr("an option follows PROGRAM echo"));
+  }
+}
+
 TEST_F(CliLiteralArgumentsTest, AcceptsValuesThatLookLikeOptions) {
   CliProcess service(directory_, {"serve", "test", "--socket", cluster_->GetSocketPath(1)});
   service.WaitForFirstLine();

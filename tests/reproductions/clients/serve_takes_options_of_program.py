@@ -12,7 +12,8 @@ PROGRAM_ARGUMENTS = ["--json", "--threads", "4", "query"]
 def run_scenario(cluster, is_control):
     separator = ["--"] if is_control else []
     service = cluster.start_cli(1, "serve", "search", *separator, "echo", *PROGRAM_ARGUMENTS)
-    if not service.stdout.readline():
+    first_line = service.stdout.readline()
+    if not first_line or first_line.startswith('{"error"'):  # --json also formats a usage error.
         require(service.wait(10) == 2, "serve did not start")
         return []
     result = cluster.run_cli(0, "gather", "search", "host1", "-t", "5s", "-o", "-")
