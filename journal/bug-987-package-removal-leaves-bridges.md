@@ -1,6 +1,6 @@
 # K987: Removing the package `coflow-grpc` leaves its bridges running and enabled
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the operator's tools, under systemd.
@@ -9,9 +9,8 @@ Severity: other
 
 **Cause.** `dh_installsystemd` skips template units.
 
-**Untested fix,** in `lab/experiments/metadata-serve-and-removal.patch`.
-The package's `prerm` stops and disables every instance.
+**Fix.** The package's `prerm` stops and disables every instance.
 
 **Cost.** After a removal and a new installation, the instances have to be enabled again.
 
-**Tests.** `operations/package_removal_leaves_bridge_running` is expected to fail.
+**Tests.** `make check-install` and the script `operations/package_removal_leaves_bridge_running` check the package's `prerm`. It has not run under systemd.

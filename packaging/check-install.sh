@@ -122,6 +122,9 @@ check_python() {
 }
 cp "$source_directory"/{examples/distributed_sort.py,packaging/consumer/gather.py} .
 
+echo "--- The removal of coflow-grpc stops its units"
+dpkg-query --control-show coflow-grpc prerm | grep -F "stop 'coflow-grpc@*.service'"
+
 echo "--- python3-coflow"
 check_python /usr/bin/python3 /usr/lib/python3/
 
