@@ -1,8 +1,7 @@
 # K811: A job that keeps `Read`s of many tiny flows is aborted at its memory limit
 
-Status: partly fixed
+Status: fixed
 Severity: crash
-Remaining: A job at its `RLIMIT_DATA` is still sometimes aborted if it reads small flows and flows above 1 MiB concurrently.
 
 **Found by** the independent, model-run test of the fixes to the clients.
 
@@ -19,11 +18,21 @@ Remaining: A job at its `RLIMIT_DATA` is still sometimes aborted if it reads sma
 **Fix.** The objects of flows and of missing flows are checked before they are allocated. A failed allocation of a frame, a flow or a result
 fails only its `Read`: the rest of the frame is skipped. A thread starts only if 1 MiB remains, and the heap is probed only if it has enough free bytes.
 
-**What remains.** In 830 random Python jobs, 4 were aborted in the allocation of a thread's data, and 2 got `MemoryError`. All ran four concurrent `Read`s of
-both kinds of flows, whose checks and allocations can interleave. Suspending the probe while a flow in a file is unverified left 1 and 1, and is not included.
+**Concurrent `Read`s.** That fix left aborts in jobs that read small and large flows concurrently, most of them "cannot allocate memory for
+thread-local data". There were four more causes.
 
-**Cost.** In Python, a `Read` needs 2 MiB to spare. The library still ends a job whose own allocations have left no memory for a request's bookkeeping.
+- Two threads passed their checks with the same free bytes. A check now reserves its bytes under one lock, until they are allocated. Holding
+  the lock itself through the allocation would deadlock with Python's GIL and finalizers, and would stall the I/O thread.
+- A thread started whenever the limit left less than a stack, on the guess that it would reuse an earlier one. A concurrent `free` made that guess wrong.
+  `Connect` now starts one verifier for the process. Any other thread starts only with a stack and 4 MiB to spare.
+- A loaded library's exception state is allocated at a thread's first `throw`, which was that of `std::bad_alloc`. Threads now allocate it at their start.
+- The probe of the freed heap could grow the heap up to the limit. It now stops at the first growth. Frames and checksum buffers leave the same margin as objects.
+
+With the script's workload (real processes, a loaded machine, both builds at once for 200 s), 99 of 1,307 jobs of 0.6.0 failed, and 0 of 1,168 with the fix.
+The four changes were not measured separately.
+
+**Cost.** A process with a client has one more thread. In Python, a `Read` needs 2 MiB to spare. The library still ends a job whose own allocations have left no memory for a request's bookkeeping.
 
 **Tests.** `test_reads_continue_after_a_refusal` and `test_retained_lists_of_missing_flows_reach_the_limit` fail without the fix, as does
-`test_thread_stack_leaves_memory_for_the_read`. Script: `clients/reads_of_many_small_flows_abort_job`.
-`clients/mixed_concurrent_reads_abort_job` shows what remains, and is expected to fail.
+`test_read_needs_no_memory_for_a_thread_stack`. Scripts: `clients/reads_of_many_small_flows_abort_job` and
+`clients/mixed_concurrent_reads_abort_job`.

@@ -239,10 +239,10 @@ struct ReplyConverter {
   py::object operator()(const ReadResult& result) const {
     constexpr uint64_t kBytesPerFlow = 1024;
     constexpr uint64_t kBytesPerMissingFlow = 40;
-    static ipc::ObjectMemoryCheck check(/*margin=*/2 << 20);  // An arena of Python has 1 MiB.
     const uint64_t size = (result.flows.size() + result.readers.size() + 1) * kBytesPerFlow +
                           result.missing_flows.size() * kBytesPerMissingFlow;
-    if (const Result<> charged = check.ChargeBytes(size); !charged) RaiseError(charged.error());
+    const auto reservation = CatchAllocationFailure([&] { return ipc::ReserveObjectBytes(size); });
+    if (!reservation) RaiseError(reservation.error());
     py::dict flows;
     for (const ReceivedFlow& flow : result.flows) {
       flows[py::int_(flow.id)] = py::memoryview(py::cast(flow, py::return_value_policy::copy));
@@ -408,6 +408,7 @@ void DefineConnection(py::module_& module) {
 }  // namespace coflow::python
 
 PYBIND11_MODULE(_native, module) {
+  coflow::SetHeapMargin(2 << 20);  // An arena of Python has 1 MiB.
   module.attr("VERSION") = COFLOW_VERSION;
   module.attr("MAX_FLOW_COUNT") = coflow::kMaxFlowCount;
   module.attr("DEFAULT_DRAIN_TIMEOUT") =

@@ -25,15 +25,11 @@ class BackgroundThreads {
     Queue& queue = queues_[queue_id];
     queue.tasks.push_back(std::move(task));
     if (queue.tasks.size() <= queue.idle_thread_count) return queue.has_task.notify_one();
-    if (queue.thread_count == kMaxThreadsPerQueue) return;
+    if (queue.thread_count == kMaxThreadsPerQueue && queue_id != kVerificationQueue) return;
     ++queue.thread_count;
     try {
-      if (!HasMemoryForThread()) throw std::bad_alloc();
       const ScopedSignalBlock signal_block;
-      std::thread([this, queue_id] {
-        pthread_setname_np(pthread_self(), "coflow-blocking");
-        RunTasks(queue_id, kThreadIdleTimeout);
-      }).detach();
+      StartThreadWithinLimits([this, queue_id] { RunThread(queue_id); }).detach();
     } catch (const std::exception&) {
       if (queue.thread_count > 1) {
         --queue.thread_count;
@@ -44,13 +40,37 @@ class BackgroundThreads {
     }
   }
 
+  void Retain(BackgroundQueueId queue_id) {
+    const std::lock_guard lock(mutex_);
+    Queue& queue = queues_[queue_id];
+    if (queue.thread_count == 0) {
+      const ScopedSignalBlock signal_block;
+      std::thread([this, queue_id] { RunThread(queue_id); }).detach();
+      ++queue.thread_count;
+    }
+    ++queue.retain_count;
+  }
+
+  void Release(BackgroundQueueId queue_id) {
+    const std::lock_guard lock(mutex_);
+    Queue& queue = queues_[queue_id];
+    if (--queue.retain_count == 0) queue.has_task.notify_all();
+  }
+
  private:
   struct Queue {
     std::deque<std::function<void()>> tasks;
     std::condition_variable has_task;
     size_t thread_count = 0;
     size_t idle_thread_count = 0;
+    size_t retain_count = 0;
   };
+
+  void RunThread(BackgroundQueueId queue_id) {
+    pthread_setname_np(pthread_self(), "coflow-blocking");
+    AllocateExceptionState();
+    RunTasks(queue_id, kThreadIdleTimeout);
+  }
 
   void RunTasks(BackgroundQueueId queue_id, std::chrono::seconds idle_timeout) {
     std::unique_lock lock(mutex_);
@@ -58,6 +78,9 @@ class BackgroundThreads {
     while (true) {
       ++queue.idle_thread_count;
       queue.has_task.wait_for(lock, idle_timeout, [&] { return !queue.tasks.empty(); });
+      queue.has_task.wait(lock, [&] {
+        return !queue.tasks.empty() || queue.retain_count == 0 || queue.thread_count > 1;
+      });
       --queue.idle_thread_count;
       if (queue.tasks.empty()) break;
       std::function<void()> task = std::move(queue.tasks.front());
@@ -78,6 +101,12 @@ class BackgroundThreads {
 
 void RunInBackground(BackgroundQueueId queue_id, std::function<void()> task) {
   GetProcessLocal<BackgroundThreads>().Submit(queue_id, std::move(task));
+}
+
+std::shared_ptr<void> RetainBackgroundThread(BackgroundQueueId queue_id) {
+  auto& threads = GetProcessLocal<BackgroundThreads>();
+  threads.Retain(queue_id);
+  return {&threads, [queue_id](BackgroundThreads* owner) { owner->Release(queue_id); }};
 }
 
 }  // namespace coflow

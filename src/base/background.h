@@ -15,10 +15,16 @@ using BackgroundQueueId = uint64_t;
 inline constexpr BackgroundQueueId kReleaseQueue = ~uint64_t{0};
 inline constexpr BackgroundQueueId kLogOutputQueue = kReleaseQueue - 1;
 inline constexpr BackgroundQueueId kUnknownDeviceQueue = kReleaseQueue - 2;
+// Its users limit their own tasks, so it has no limit on its threads.
+inline constexpr BackgroundQueueId kVerificationQueue = kReleaseQueue - 3;
 
 // Runs `task`, and then destroys it, on one of the queue's threads. Thread-safe. If the queue has
 // no thread and the system refuses to start one, the caller runs the task.
 void RunInBackground(BackgroundQueueId queue_id, std::function<void()> task);
+
+// While the result exists, the queue has a thread, so its tasks never run on the caller. Throws if
+// that thread cannot start.
+std::shared_ptr<void> RetainBackgroundThread(BackgroundQueueId queue_id);
 
 // Drops a reference whose destructor can be slow.
 inline void ReleaseInBackground(std::shared_ptr<const void> object,

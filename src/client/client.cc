@@ -32,7 +32,7 @@ Result<> ConvertReply<void>(NodeReply& reply) {
 Result<ReadResult> ConvertFlowData(FlowData data) {
   const uint64_t size =
       data.flows.size() * sizeof(ReceivedFlow) + data.missing_flows.size() * sizeof(FlowId);
-  return ipc::ChargeObjectBytes(size).map([&] {
+  return ipc::ReserveObjectBytes(size).map([&](const MemoryReservation&) {
     ReadResult result{.status = data.status, .missing_flows = std::move(data.missing_flows)};
     result.flows.reserve(data.flows.size());
     for (StoredFlow& flow : data.flows) {
@@ -78,7 +78,7 @@ Result<ReadResult> ConvertToReaders(Result<ReadResult> result) {
   if (!result) return result;
   const size_t count = result->flows.size();
   Result<> reserved = CatchAllocationFailure([&] {
-    return ipc::ChargeObjectBytes(count * sizeof(FlowReader)).map([&] {
+    return ipc::ReserveObjectBytes(count * sizeof(FlowReader)).map([&](const MemoryReservation&) {
       result->readers.reserve(count);
     });
   });

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/available_memory.h"
+#include "base/background.h"
 #include "ipc/time_namespace.h"
 
 namespace coflow {
@@ -71,6 +72,11 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
     const ClientOptions& options, std::shared_ptr<LocalNode> local_node) {
   auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
                                                        std::move(local_node));
+  try {  // At a memory limit, a Read could not start a thread.
+    connection->verifier_thread_ = RetainBackgroundThread(kVerificationQueue);
+  } catch (const std::system_error& error) {
+    return MakeThreadError(error);
+  }
   const auto exchange_hellos = [](ipc::Descriptor socket) {
     return BlockingChannel::Handshake(std::move(socket), kConnectTimeout);
   };
@@ -583,25 +589,25 @@ void DaemonConnection::FinishReads() {
   });
 }
 
-// The pages of a large flow come from the disk, for which this thread must not wait. The verifier
-// is detached for the same reason, so it refers to the connection only weakly.
+// The pages of a large flow come from the disk, for which this thread must not wait. Nothing waits
+// for the verifier either, so it refers to the connection only weakly.
 void DaemonConnection::StartVerification(uint64_t request_id, IncomingRead read) try {
-  if (!HasMemoryForThread()) return HandleReply(request_id, MakeOutOfMemoryError());
-  std::thread([request_id, read = std::move(read), stop = verifier_stop_.get_token(),
-               dispatcher = dispatcher_, weak_self = weak_from_this()]() mutable {
-    dispatcher->Post([request_id, weak_self, reply = read.TakeReply(stop)]() mutable {
-      const auto self = weak_self.lock();
-      if (!self) return;
-      self->verifying_ids_.erase(request_id);
-      self->HandleReply(request_id, std::move(reply));
-      self->DeliverReplies();
-    });
-  }).detach();
   verifying_ids_.insert(request_id);
-} catch (const std::exception& error) {
-  HandleReply(request_id, MakeError(ErrorCode::kResourceExhausted,
-                                    "cannot start a thread to verify the flows: {}", error.what())
-                              .value());
+  RunInBackground(
+      kVerificationQueue,
+      [request_id, read = std::make_shared<IncomingRead>(std::move(read)),
+       stop = verifier_stop_.get_token(), dispatcher = dispatcher_, weak_self = weak_from_this()] {
+        dispatcher->Post([request_id, weak_self, reply = read->TakeReply(stop)]() mutable {
+          const auto self = weak_self.lock();
+          if (!self) return;
+          self->verifying_ids_.erase(request_id);
+          self->HandleReply(request_id, std::move(reply));
+          self->DeliverReplies();
+        });
+      });
+} catch (const std::bad_alloc&) {
+  verifying_ids_.erase(request_id);
+  HandleReply(request_id, MakeOutOfMemoryError());
 }
 
 void DaemonConnection::RunNextHandler() {

@@ -173,8 +173,9 @@ class DaemonConnection final : public EventHandler,
   std::shared_ptr<ipc::Descriptor> socket_;  // Null while detached.
   ipc::FrameReader reader_;
   absl::flat_hash_map<uint64_t, IncomingRead> reads_;  // By request id.
-  absl::flat_hash_set<uint64_t> verifying_ids_;        // Of the Reads that have a verifier thread.
+  absl::flat_hash_set<uint64_t> verifying_ids_;        // Of the Reads that are being verified.
   std::stop_source verifier_stop_;
+  std::shared_ptr<void> verifier_thread_;
   bool was_submission_sent_ = false;  // Set during ClientSession::Submit.
   std::vector<UnwrittenRequest> unwritten_requests_;
   absl::btree_multimap<Time, std::function<void()>> scheduled_callbacks_;

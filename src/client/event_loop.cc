@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include "base/available_memory.h"
 #include "base/descriptor_limit.h"
 #include "base/signal_mask.h"
 #include "coflow/client.h"
@@ -25,11 +26,11 @@ bool ControlEpoll(int epoll, int operation, int descriptor, uint32_t events) {
   return epoll_ctl(epoll, operation, descriptor, &event) == 0;
 }
 
+}  // namespace
+
 tl::unexpected<Error> MakeThreadError(const std::system_error& error) {
   return MakeError(ErrorCode::kResourceExhausted, "cannot start a thread: {}", error.what());
 }
-
-}  // namespace
 
 Result<std::shared_ptr<EventDispatcher>> EventDispatcher::Create() {
   auto dispatcher = std::make_shared<EventDispatcher>();
@@ -186,6 +187,7 @@ EventLoop::EventLoop(std::shared_ptr<EventDispatcher> dispatcher)
 void EventLoop::StartLoopThread(bool is_spare) {
   threads_.emplace_back([dispatcher = dispatcher_, is_spare] {
     pthread_setname_np(pthread_self(), "coflow-client");
+    AllocateExceptionState();
     dispatcher->Run(is_spare);
   });
 }

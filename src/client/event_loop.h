@@ -138,4 +138,6 @@ class EventLoop {
   ThreadReservation reservation_token_ = std::make_shared<char>();
 };
 
+tl::unexpected<Error> MakeThreadError(const std::system_error& error);
+
 }  // namespace coflow

@@ -6,7 +6,6 @@
 #include <atomic>
 #include <optional>
 
-#include "base/available_memory.h"
 #include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
 #include "ipc/verified_mapping.h"
@@ -35,6 +34,13 @@ std::optional<uint64_t> EstimateMemoryIfDue(uint64_t size) {
   const bool is_ample = available_size >= size + 4 * kMemoryCheckIntervalBytes;
   expiry = is_ample ? now + kEstimateLifetime : Time::min();
   return available_size;
+}
+
+// `available_size` is a current estimate, which does not count the freed heap.
+std::optional<MemoryReservation> ReserveAvailableHeap(uint64_t size, uint64_t available_size) {
+  const uint64_t required_size = size + GetHeapMargin();
+  if (required_size > available_size && !HasPhysicalMemory(required_size)) return std::nullopt;
+  return ReserveHeap(size);
 }
 
 // A copy also needs page tables, which a cgroup counts, and the verification needs buffers.
@@ -122,23 +128,20 @@ Result<> FlowStreamWriter::WriteChunks(FrameWriter& writer) {
   return {};
 }
 
-Result<> ObjectMemoryCheck::ChargeBytes(uint64_t size) {
-  if ((unchecked_size_ += size) < kMinCheckedChunkBytes) return {};
+Result<MemoryReservation> ReserveObjectBytes(uint64_t size) {
+  static std::atomic<uint64_t> unchecked_size = 0;
+  if ((unchecked_size += size) < kMinCheckedChunkBytes) return {};
   const std::optional<uint64_t> available_size =
-      EstimateMemoryIfDue(std::max(size, unchecked_size_.exchange(0)));
-  if (!available_size || size + margin_ <= *available_size || CanAllocateBlocks(size + margin_, 0))
-    return {};
-  unchecked_size_ = kMinCheckedChunkBytes;  // So that repetitions do not use up the margin.
+      EstimateMemoryIfDue(std::max(size, unchecked_size.exchange(0)));
+  if (!available_size) return {};
+  if (auto reservation = ReserveAvailableHeap(size, *available_size))
+    return std::move(*reservation);
+  unchecked_size = kMinCheckedChunkBytes;  // So that repetitions do not use up the margin.
   return MakeError(
       ErrorCode::kResourceExhausted,
       "the objects of the flows need {} more bytes, and the job has {} bytes of memory "
       "available; pass flow_ids (--only) to read fewer",
-      size + margin_, *available_size);
-}
-
-Result<> ChargeObjectBytes(uint64_t size) {
-  static ObjectMemoryCheck check(2 * kMinCheckedChunkBytes);
-  return check.ChargeBytes(size);
+      size + GetHeapMargin(), *available_size);
 }
 
 uint64_t FlowAssembler::PeekRequestId(const Frame& frame) {
@@ -171,10 +174,9 @@ void FlowAssembler::ChargeChunkBytes(uint64_t size) {
   if (!available_size) return;
   memory_limit_ = std::min(memory_limit_, chunk_bytes_ + std::min(*available_size, UINT64_MAX / 2));
   const uint64_t margin =
-      2 * std::clamp(chunk_bytes_, kMinCheckedChunkBytes, kMemoryCheckIntervalBytes);
+      std::max(GetHeapMargin(), 2 * std::min(chunk_bytes_, kMemoryCheckIntervalBytes));
   if (chunk_bytes_ + margin <= memory_limit_) return;
-  if (chunk_bytes_ < kMinCheckedChunkBytes &&
-      CanAllocateBlocks(chunk_bytes_ + margin, chunk_bytes_))
+  if (chunk_bytes_ < kMinCheckedChunkBytes && ReserveAvailableHeap(chunk_bytes_, *available_size))
     return;
   small_read_bytes = kMinCheckedChunkBytes;  // So that repetitions do not use up the margin.
   Fail(MakeError(ErrorCode::kResourceExhausted,
@@ -259,8 +261,8 @@ void FlowAssembler::AddFlow(StoredFlow flow, const Result<uint64_t>& actual_chec
                              .value());
   }
   const uint64_t growth = flows_.size() == flows_.capacity() ? 2 * flows_.size() : 0;
-  if (auto charged = ChargeObjectBytes(kFlowObjectBytes + growth * sizeof(StoredFlow)); !charged)
-    return Fail(std::move(charged.error()));
+  auto reservation = ReserveObjectBytes(kFlowObjectBytes + growth * sizeof(StoredFlow));
+  if (!reservation) return Fail(std::move(reservation.error()));
   flows_.push_back(std::move(flow));
 }
 

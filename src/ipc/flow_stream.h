@@ -4,9 +4,9 @@
 // kFlowFile: the request id, flow id, checksum and flow size, with a read-only descriptor.
 #pragma once
 
-#include <atomic>
 #include <stop_token>
 
+#include "base/available_memory.h"
 #include "ipc/flow_mapper.h"
 #include "ipc/messages.h"
 
@@ -37,22 +37,10 @@ class FlowStreamWriter {
   uint64_t flow_offset_ = 0;
 };
 
-// Compares the objects that Reads need for their flows with the available memory. Thread-safe.
-class ObjectMemoryCheck {
- public:
-  explicit constexpr ObjectMemoryCheck(uint64_t margin) : margin_(margin) {}
-
-  // Call it before allocating `size` bytes. It fails unless the job then has `margin` bytes left.
-  // Small sizes are checked together.
-  Result<> ChargeBytes(uint64_t size);
-
- private:
-  uint64_t margin_;
-  std::atomic<uint64_t> unchecked_size_ = 0;
-};
-
-// The check of the C++ objects. A language binding has another for its own.
-Result<> ChargeObjectBytes(uint64_t size);
+// Call it before allocating `size` bytes of objects for a Read's flows, and keep the result until
+// they exist. It fails unless the job then has its heap margin left. Small sizes are checked
+// together.
+Result<MemoryReservation> ReserveObjectBytes(uint64_t size);
 
 // Collects and verifies the flows of one Read.
 class FlowAssembler {

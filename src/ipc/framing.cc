@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "ipc/payloads.h"
+
 namespace coflow::ipc {
 namespace {
 
@@ -43,12 +45,6 @@ void CollectDescriptors(msghdr& message, std::vector<Descriptor>& descriptors) {
   }
   // The kernel discards a descriptor that exceeds RLIMIT_NOFILE.
   if (count == 0 && (message.msg_flags & MSG_CTRUNC) != 0) descriptors.emplace_back();
-}
-
-std::shared_ptr<MemoryPayload> TryAllocateBody(size_t size) try {
-  return MemoryPayload::Allocate(size);
-} catch (const std::bad_alloc&) {
-  return nullptr;
 }
 
 }  // namespace
@@ -232,7 +228,7 @@ Result<> FrameReader::Parse(Bytes input, Handler handler) {
                        kMaxFrameBodyBytes, body_size);
     }
     if (body_size > input.size()) {
-      partial_body_ = TryAllocateBody(body_size);
+      partial_body_ = TryAllocatePayload(body_size);
       partial_frame_size_ = body_size;
       partial_size_ = 0;
       continue;

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/xxh3.h"
 #include "ipc/descriptor.h"
+#include "ipc/payloads.h"
 
 namespace coflow::ipc {
 namespace {
@@ -88,17 +89,20 @@ Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block
       next_turn.notify_one();
     }
   };
-  const auto buffer = MemoryPayload::Allocate(std::min(size, kChecksumBlockBytes));
-  std::vector<std::jthread> threads;
+  const auto buffer = TryAllocatePayload(std::min(size, kChecksumBlockBytes));
+  if (!buffer) return tl::unexpected(MakeOutOfMemoryError());
+  std::vector<std::thread> threads;
   try {
+    if (size > kChecksumBytesPerThread) threads.reserve(kMaxChecksumThreadCount);
     while (threads.size() + 1 < std::min(size / kChecksumBytesPerThread, kMaxChecksumThreadCount)) {
-      if (!HasMemoryForThread()) break;
-      threads.emplace_back(hash_blocks, MemoryPayload::Allocate(kChecksumBlockBytes));
+      const auto own_buffer = TryAllocatePayload(kChecksumBlockBytes);
+      if (!own_buffer) break;
+      threads.push_back(StartThreadWithinLimits([&, own_buffer] { hash_blocks(own_buffer); }));
     }
   } catch (const std::exception&) {  // Fewer threads only take longer.
   }
   hash_blocks(buffer);
-  threads.clear();
+  for (std::thread& thread : threads) thread.join();
   return result.map([&] { return uint64_t{XXH3_64bits_digest(&state)}; });
 }
 

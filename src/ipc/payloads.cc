@@ -8,6 +8,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include "base/available_memory.h"
 #include "base/background.h"
 
 namespace coflow::ipc {
@@ -121,6 +122,14 @@ Result<PayloadRef> AdoptDescriptor(Descriptor file, uint64_t offset, uint64_t si
       ShareSourceFile({std::move(file), status->device, !is_anonymous, std::move(owner)}, *status,
                       uid),
       offset, size);
+}
+
+std::shared_ptr<MemoryPayload> TryAllocatePayload(size_t size) try {
+  constexpr size_t kMinReservedBytes = 256 << 10;  // A smaller block fits in the margin.
+  const auto reservation = size < kMinReservedBytes ? MemoryReservation() : ReserveHeap(size);
+  return reservation ? MemoryPayload::Allocate(size) : nullptr;
+} catch (const std::bad_alloc&) {
+  return nullptr;
 }
 
 }  // namespace coflow::ipc

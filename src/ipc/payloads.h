@@ -27,4 +27,7 @@ Result<PayloadRef> CreateSharedMemory(uint64_t size, absl::FunctionRef<Result<>(
 Result<PayloadRef> AdoptDescriptor(Descriptor file, uint64_t offset, uint64_t size, uid_t uid,
                                    std::shared_ptr<const void> owner);
 
+// Null if the bytes are not available, or would take the heap margin; see ReserveHeap.
+std::shared_ptr<MemoryPayload> TryAllocatePayload(size_t size);
+
 }  // namespace coflow::ipc

@@ -28,5 +28,12 @@ TEST(AvailableMemoryTest, RespectsTheLimitsOfBothCgroupVersions) {
   std::filesystem::remove_all(root);
 }
 
+TEST(AvailableMemoryTest, ReservedBytesAreUnavailableUntilTheReservationEnds) {
+  std::optional<MemoryReservation> reservation(std::in_place, UINT64_MAX);
+  EXPECT_EQ(EstimateAvailableMemory(), 0);
+  reservation.reset();
+  EXPECT_GT(EstimateAvailableMemory(), 0);
+}
+
 }  // namespace
 }  // namespace coflow

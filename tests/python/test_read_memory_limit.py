@@ -52,15 +52,15 @@ def test_read_near_the_limit(cluster, lead, senders, flow_sizes, job_arguments, 
     assert output.decode().strip() == str(expected_results)
 
 
-def test_thread_stack_leaves_memory_for_the_read(cluster, lead, senders):
+def test_read_needs_no_memory_for_a_thread_stack(cluster, lead, senders):
     spec = open_coflow(lead, 1, timeout=300)
     senders[0].send(spec, 0, bytes(3 << 20)).wait(300)
     stack_size = 8 << 20
-    for size in range(stack_size, stack_size + (256 << 10), 8 << 10):
+    for size in range(stack_size - (128 << 10), stack_size + (256 << 10), 16 << 10):
         arguments = map(str, (cluster.get_socket_path(0), spec, 1, size, size))
         command = ["prlimit", f"--stack={stack_size}:", sys.executable, "-c", JOB_SOURCE]
         output = subprocess.check_output([*command, *arguments], timeout=300)
-        assert output in (b"[False]\n", b"[True]\n")  # A thread can reuse an earlier one's stack.
+        assert output == b"[True]\n"
 
 
 SMALL_READS_SOURCE = r"""
