@@ -14,4 +14,4 @@ user got replies (Q11, Q16). The same happened after the daemon's upgrade from 0
 
 **Cost.** That lasts until one of the processes ends, or another registers; see K946.
 
-**Tests.** `AccessListRenewalTest.RenewalDoesNotOverrideAListOfUnknownAge` fails without the fix. Script: `clients/upgrade_ignores_newer_access_list`.
+**Tests.** None remain: the daemon now refuses such a library; see [K946](bug-946-restart-restores-access-list-of-old-library.md).

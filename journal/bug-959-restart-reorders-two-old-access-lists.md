@@ -13,4 +13,4 @@ Severity: wrong answer
 
 **Cost.** As for K954, also between two such processes; see K946.
 
-**Tests.** `AccessListRenewalTest.LastRenewalWithoutATimeDoesNotOverrideAnEarlierOne` fails without the fix. Script: `clients/upgrade_reorders_two_old_access_lists`.
+**Tests.** None remain: the daemon now refuses such a library; see [K946](bug-946-restart-restores-access-list-of-old-library.md).
