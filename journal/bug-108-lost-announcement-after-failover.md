@@ -15,3 +15,6 @@ arrived.
 
 **Tests.** `GatherRecoveryTest.LostAnnouncementAfterAFailoverIsRepaired`. Script:
 `gather/lost_announcement_after_failover`.
+
+The script's setup sometimes saw the handler run on both replicas. That is an ordinary hedge: in 14 runs of the setup on 0.6.0, the 11 with two handler runs
+each counted one `requests_hedged`, about 55 ms after the start, and every gather returned one reply. The script now repeats its setup until a gather is not hedged.

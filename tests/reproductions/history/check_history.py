@@ -16,6 +16,7 @@ from pathlib import Path
 
 STAGES = {"pending": 0, "admitted": 1, "demoted": 1, "complete": 2, "missed": 2}
 RELEASES = ("release", "release_lazily", "release_coflows")
+NO_RELEASE_TEXT = "nothing was released"  # Any other failed release may have taken effect.
 
 
 class Call:
@@ -564,7 +565,7 @@ class CoflowChecker:
         possibly_released, released = set(), set()
         for release in releases:
             flow_ids = set(release.get_argument("flow_ids") or self.receivers)
-            if release.start_time < call.end_time:
+            if release.start_time < call.end_time and NO_RELEASE_TEXT not in release.message:
                 possibly_released |= flow_ids
             is_confirmed = release.operation == "release" or (
                 release.operation == "release_coflows" and release.result
@@ -813,11 +814,22 @@ def run_self_test(directory):
             and call.result["status"] == "complete"
         )
 
+    def is_release_before_not_found(call):
+        return call.operation in RELEASES and any(
+            (other.operation, other.host, other.error) == ("read", call.host, "NotFoundError")
+            for other in baseline.coflows[call.get_argument("coflow")]
+        )
+
     corruptions = [
         ("B2", is_complete_read, lambda e: e["result"]["flows"][0].__setitem__(1, "0:bad")),
         ("B1 ", is_complete_read, lambda e: e["result"]["flows"].pop()),
         ("B4 data_loss", is_complete_read, lambda e: e.update(error="DataLossError")),
         ("B4 not_found", is_complete_read, lambda e: e.update(error="NotFoundError")),
+        (
+            "B4 not_found",
+            is_release_before_not_found,
+            lambda e: e.update(error="OutcomeUnknownError", message=NO_RELEASE_TEXT),
+        ),
         ("S11", is_complete_status, lambda e: e["result"].update(status="missed")),
         ("B5", is_complete_status, lambda e: e["result"].update(status="pending", is_final=False)),
         ("B3", lambda c: "other bytes was accepted" in c.message, lambda e: e.pop("error")),
