@@ -14,6 +14,9 @@ Each host of a cluster runs one *coflowd*. Jobs reach it through a Unix socket.
 The daemons exchange authenticated UDP datagrams, negotiate a priority for each
 coflow, and keep received flows on disk until the job releases them.
 
+A daemon that cannot know its own state refuses stored coflows, and names the
+remedy: *coflow init* or *coflow recover*. See _operations.md_ in the manual.
+
 # OPTIONS
 
 *--cluster* _file_
@@ -51,6 +54,9 @@ _/etc/coflow/cluster.toml_
 
 _/var/lib/coflow_
 	The default data directory.
+
+_/var/lib/coflow/directory\_id_
+	Delete it after a restore at block level, before the daemon starts.
 
 _/run/coflow/coflowd.sock_
 	The default client socket.
