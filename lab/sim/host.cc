@@ -216,6 +216,10 @@ Result<> SimulatedHost::Start() {
                                          stream = options_.random_stream](HostId host) {
       return HashValues(seed, host, 2 + (stream << 32)) | 1;  // In stream 0, its second DrawRandom.
     };
+    node_options.get_verified_directory_id = [get_boot_id =
+                                                  node_options.get_verified_boot_id](HostId host) {
+      return HashValues(get_boot_id(host), host) | 1;  // As new_directory_id below.
+    };
     node_options.boot_id = node_options.get_verified_boot_id(id_);
   }
   const DirectoryId new_directory_id = HashValues(node_options.boot_id, id_) | 1;

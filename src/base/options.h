@@ -100,6 +100,7 @@ struct NodeOptions {
   // If set, this node has already completed a handshake with that incarnation of each peer. It
   // lets a simulation of thousands of hosts begin in the steady state.
   std::function<BootId(HostId)> get_verified_boot_id;
+  std::function<DirectoryId(HostId)> get_verified_directory_id;  // Of those incarnations.
   // Set with it: what the clock of any host, this one included, showed during those handshakes.
   std::function<Time(HostId)> get_handshake_time;
 

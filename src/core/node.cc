@@ -246,15 +246,21 @@ void Node::PrepareShutdown(Time now) {
   impl_->peers.AnnounceShutdown();
 }
 
-std::vector<OrphanReport> Node::ListOrphans(Time /*now*/, const std::optional<CopyId>& /*after*/) {
-  return {};
+std::vector<OrphanReport> Node::ListOrphans(Time now, const std::optional<CopyId>& after) {
+  impl_->services.now = now;
+  return impl_->stored ? impl_->stored->GetOrphans().ListOrphans(after)
+                       : std::vector<OrphanReport>();
 }
 
 Result<PayloadRef> Node::GetOrphanPayload(const CopyId& id) {
-  return MakeError(ErrorCode::kInvalidArgument, "flow {} is no orphan", id.flow_id);
+  if (impl_->stored) return impl_->stored->GetOrphans().GetPayload(id);
+  return MakeError(ErrorCode::kInvalidArgument, "a node without a data_directory has no orphans");
 }
 
-bool Node::PruneOrphans(Time /*now*/, CoflowKey /*key*/, HostId /*receiver*/) { return false; }
+bool Node::PruneOrphans(Time now, CoflowKey key, HostId receiver) {
+  impl_->services.now = now;
+  return impl_->stored && impl_->stored->GetOrphans().PruneOrphans({key, receiver});
+}
 
 std::vector<ServiceReport> Node::ListServices() const { return impl_->gathers.ListServices(); }
 

@@ -77,7 +77,8 @@ class Node {
   // datagrams and wait until the store is durable.
   void PrepareShutdown(Time now);
 
-  // The first kMaxOrphanPageSize orphans whose ids follow `after`, sorted by id.
+  // The next kMaxOrphanPageSize orphans after the one with id `after`. Those of one coflow and
+  // receiver are adjacent.
   [[nodiscard]] std::vector<OrphanReport> ListOrphans(Time now, const std::optional<CopyId>& after);
   // The bytes are on the disk. They are intact only if their checksum is `id.checksum`.
   [[nodiscard]] Result<PayloadRef> GetOrphanPayload(const CopyId& id);

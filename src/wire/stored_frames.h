@@ -359,12 +359,13 @@ struct CopyHandoverFrame {
   Attempt attempt;
   Time time;
   bool is_ack = false;
-  bool is_replaced = false;  // With `is_ack`: the manifest lists the attempt, with another holder.
+  bool has_evidence =
+      false;  // With `is_ack`: the receiver's record shows that, not the lack of one.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, attempt, time, is_ack);
-    if (Codec::kIsDecoder || is_replaced) SerializeTrailingFields(codec, is_replaced);
+    if (Codec::kIsDecoder || has_evidence) SerializeTrailingFields(codec, has_evidence);
   }
 };
 

@@ -19,7 +19,7 @@ TEST_F(HolderGaugeTest, RestartedHolderCountsItsOnlyCopiesAtOnce) {
 
 TEST_F(HolderGaugeTest, EveryCopyOfARemovedReceiverIsFreed) {
   for (const bool restarts_holders : {false, true}) {
-    Start({.host_count = 8, .node = {.copy_retention = 20s}});
+    Start({.host_count = 8, .node = {.orphan_retention = 20s}});
     for (int count = 0; count < 200; ++count) StoreFlows(1, 100);
     cluster->RunFor(3s);
     LoseDisk(kReceiverHost);

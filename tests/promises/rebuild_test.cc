@@ -41,8 +41,8 @@ TEST_F(RebuildTest, OmittedReceiverKeepsItsCopies) {
   EXPECT_EQ(GetHost(kHolderHost).GetMetrics().held_copies, 10);
 }
 
-TEST_F(RebuildTest, CopyRetentionOfARemovedReceiverStartsAtItsRemoval) {
-  Start({.host_count = 2, .node = {.copy_retention = 20s}});
+TEST_F(RebuildTest, OrphanRetentionOfARemovedReceiverStartsAtItsRemoval) {
+  Start({.host_count = 2, .node = {.orphan_retention = 20s}});
   ExpectOnTime(
       Launch(kReceiverHost, {.timeout = 5s, .flows = {{0, kReceiverHost, kHolderHost}}}, 100));
   cluster->RunFor(25s);

@@ -174,6 +174,8 @@ TEST_P(ReusedIdTest, IdWithoutFactsCanBeReusedAfterItsWitnessesHaveLeftUndeclare
 }
 
 TEST_F(QuorumTest, NewHostReportsOnlyUnreleasedFlowsWhoseCopiesHaveExpired) {
+  Start({.host_count = 6, .node = {.orphan_retention = NodeOptions().copy_retention}});
+  cluster->RunFor(1s);
   const Coflow kept = StoreCoflow();
   ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
   cluster->RunFor(10s);

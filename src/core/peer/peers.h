@@ -70,7 +70,9 @@ class Peers final : private HandshakePacer::Delegate {
   // The data directory of that incarnation. 0 if it has none, or is of release 0.6.0.
   [[nodiscard]] DirectoryId GetDirectoryId(HostId peer) const {
     const auto found = peers_.find(peer);
-    return found == peers_.end() ? 0 : found->second.directory_id;
+    if (found != peers_.end() && found->second.directory_id) return *found->second.directory_id;
+    const auto& get_verified_directory_id = services_.options.get_verified_directory_id;
+    return get_verified_directory_id ? get_verified_directory_id(peer) : 0;
   }
   // True if a later incarnation of `peer` has replaced `boot_id`. Only the last one is remembered.
   [[nodiscard]] bool IsReplaced(HostId peer, BootId boot_id) const {
@@ -139,7 +141,7 @@ class Peers final : private HandshakePacer::Delegate {
     bool has_shut_down = false;
     PeerClock clock;
     uint64_t capabilities = 0;
-    DirectoryId directory_id = 0;
+    std::optional<DirectoryId> directory_id;  // From the last Pong.
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;

@@ -46,7 +46,8 @@ size_t CopyHandover::AdvancePass(HostId receiver, Pass& pass) {
     const std::optional<CopyRecord> copy = copies_.TakeNextCopy(receiver, *pass.position);
     if (!copy) {
       pass.position.reset();
-    } else if (!copies_.IsSending(pass.position->key)) {
+    } else if (!copies_.IsSending(pass.position->key) &&
+               !copies_.IsOrphaned(pass.position->key, receiver)) {
       const CopyId id = MakeCopyId(pass.position->key, receiver, copy->attempt);
       pass.requests.try_emplace(id, *this, id, copy->attempt);
     }
@@ -65,7 +66,7 @@ void CopyHandover::HandleAck(HostId receiver, const CopyHandoverFrame& frame) {
     return;
   }
   pass->second.requests.erase(request);
-  if (!copies_.IsSending(id.key)) copies_.EraseCopyIfOlder(id, frame.time);
+  if (!copies_.IsSending(id.key)) copies_.HandleHandover(receiver, frame);
   AdvancePass(receiver, pass->second);
 }
 

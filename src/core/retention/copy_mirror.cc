@@ -97,9 +97,7 @@ size_t CopyMirror::CountRequiredCopies(
     absl::FunctionRef<bool(HostId)> has_left_without_flows) const {
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    if (!services_.options.membership->IsRemoved(receiver) && !IsHandedOver(receiver) &&
-        !has_left_without_flows(receiver))
-      total_count += copy_count;
+    if (!IsHandedOver(receiver) && !has_left_without_flows(receiver)) total_count += copy_count;
   }
   return total_count;
 }
@@ -155,6 +153,7 @@ void CopyMirror::AdvancePass(HostId receiver) {
     }
     copy->offer.has_alternative = lost.has_alternative;
     copy->offer.is_handover = is_handover;
+    copy->offer.receiver_state = copies_.ExportReceiverState(copy->key, receiver);
     copies_.SetPartners(id, partners);
     lost.is_handed_over &= is_handover && partners.size() == 2;
     for (const HostId partner : partners) {

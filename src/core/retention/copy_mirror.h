@@ -36,8 +36,8 @@ class CopyMirror {
 
   // The copies for receivers that do not respond, unless a responding partner has them too.
   [[nodiscard]] size_t CountUnmirroredCopies() const;
-  // The copies for hosts that are not removed, unless this host drains and two partners have them.
-  // A receiver for which `has_left_without_flows` holds counts as removed.
+  // All copies, orphans included, unless this host drains and two partners have them, or
+  // `has_left_without_flows` holds for their receiver.
   [[nodiscard]] size_t CountRequiredCopies(
       absl::FunctionRef<bool(HostId)> has_left_without_flows) const;
 

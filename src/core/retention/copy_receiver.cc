@@ -58,13 +58,14 @@ const ManifestFlow* CopyReceiver::FindMissingFlow(CoflowKey key, const Attempt& 
 }
 
 void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer,
-                               bool is_copying, bool is_draining) {
+                               bool is_copying, DrainState drain_state) {
   const Time now = ports_.GetServices().now;
   const Attempt& attempt = offer.attempt;
   const auto respond = [&](CopyResult result, bool is_over_quota = false) {
     ports_.GetTransmitter().Post(
         peer, CopyResultFrame{key, attempt, result, offer.receiver, is_over_quota});
   };
+  const bool is_draining = drain_state != DrainState::kNone;
   if (offer.is_handover && is_draining) return respond(CopyResult::kRefused);
   const CopyId id = MakeCopyId(key, offer.receiver, attempt);
   const bool is_own = IsOwnFlow(offer);
@@ -98,7 +99,8 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (is_full) return respond(CopyResult::kRefused);
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
-  if (!is_own && is_draining && offer.has_alternative) return respond(CopyResult::kRefused);
+  if (!is_own && (drain_state == DrainState::kFinished || (is_draining && offer.has_alternative)))
+    return respond(CopyResult::kRefused);
   if (!is_own &&
       (copies_.IsFull() || (!can_use_headroom && !offer.is_handover &&
                             !copies_.CheckRoom(id, offer.spec.owner_uid, attempt.size)))) {
@@ -176,7 +178,10 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
     sink.is_verified = true;
     sink.idle_timer.Stop();
     metrics.copies_rebuilt += !sink.offer.time_left;
-    copies_.AddCopy(key, record, sink.group, std::move(payload));
+    const std::optional<ReceiverState>& state = sink.offer.receiver_state;
+    copies_.AddCopy(key, record, sink.group, std::move(payload),
+                    /*is_current=*/sink.source == record.receiver ||
+                        (state && copies_.GetContinuity().ImportState(record.receiver, *state)));
     if (!sink.offer.time_left) copies_.MarkIdle(key, record.receiver);
     const CopyId id = MakeCopyId(key, record.receiver, attempt);
     copies_.NoteSource(id, sink.source);

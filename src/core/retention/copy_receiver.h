@@ -9,6 +9,12 @@
 
 namespace coflow {
 
+enum class DrainState : uint8_t {
+  kNone,
+  kRunning,   // This host takes a copy only if no other does. That copy then prolongs the drain.
+  kFinished,  // It can be removed at any time, so it takes none.
+};
+
 class CopyReceiver {
  public:
   // `on_recovered` runs when a missing flow is stored again, and `on_mirrored` when a copy has
@@ -28,7 +34,7 @@ class CopyReceiver {
 
   // `is_copying`: a Send on this host is writing the copy, and reports it.
   void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer, bool is_copying,
-                   bool is_draining);
+                   DrainState drain_state);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
   // Call after any change of the holding.

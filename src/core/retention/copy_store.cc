@@ -9,7 +9,6 @@ namespace {
 
 // Most copies are released before this age, and so cost no heartbeat.
 constexpr Duration kIdleCopyAge = 1s;
-constexpr size_t kKeysPerHeartbeat = 40;
 
 }  // namespace
 
@@ -39,6 +38,7 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
                      .first->second;
   if (set.copies.empty()) keys_by_receiver_.emplace(record.receiver, key);
   set.change_time = services_.now;
+  set.generation = std::min(set.generation, record.generation);
   set.idle_timer.SetIfEarlier(RoundUpToSecond(services_.now + kIdleCopyAge));
   const CopyId id = MakeCopyId(key, record.receiver, record.attempt);
   CancelReservation(id);
@@ -51,6 +51,8 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
     ++services_.metrics.held_copies;
     user_copy_counts_.Add(set.spec.owner_uid);
     user_byte_counts_.Add(set.spec.owner_uid, copy.size);
+    if (IsOrphaned(key, id.receiver))
+      orphans_.SetSize({key, id.receiver}, set.copies.size(), set.total_size);
   } else {
     suspects_.erase(id);
     blobs_.erase(id);
@@ -120,7 +122,7 @@ bool CopyStore::InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group 
     const CopyId id = MakeCopyId(key, record.receiver, attempt);
     PayloadRef slice = slicer.Slice(payload, offset, attempt.size);
     if (sequence == 0 ? ShouldRestore(id, *slice) : RenewCopy(id) == CopyState::kAbsent) {
-      InsertCopy(key, {record.spec, record.receiver, attempt},
+      InsertCopy(key, {record.spec, record.receiver, attempt, record.generation},
                  {attempt.size, std::move(slice), group.key, sequence});
       ++batch_copy_counts_[group.key];
     }
@@ -135,7 +137,8 @@ void CopyStore::RestoreBatch(const CopyBatchRecord& record, Group group,
     duplicate_groups_.push_back(group);
 }
 
-void CopyStore::AddBatch(CoflowKey key, const CopyBatchRecord& record, PayloadRef payload) {
+void CopyStore::AddBatch(CoflowKey key, CopyBatchRecord record, PayloadRef payload) {
+  record.generation = continuity_.GetGeneration(record.receiver);
   Store& store = log_.GetStore();
   const Group group = CreateGroup();
   payload = log_.AppendRecord(group, record, std::move(payload));
@@ -164,12 +167,14 @@ Group CopyStore::CreateGroup() {
   return MakeGroup(ComputeFingerprint(++group_count_, services_.options.boot_id), GroupKind::kCopy);
 }
 
-void CopyStore::AddCopy(CoflowKey key, const CopyRecord& record, Group group, PayloadRef payload) {
+void CopyStore::AddCopy(CoflowKey key, CopyRecord record, Group group, PayloadRef payload,
+                        bool is_current) {
   Store& store = log_.GetStore();
   if (RenewCopy(MakeCopyId(key, record.receiver, record.attempt)) != CopyState::kAbsent) {
     if (!payload) store.Drop(group);
     return;
   }
+  record.generation = is_current ? continuity_.GetGeneration(record.receiver) : 0;
   payload = log_.AppendRecord(group, record, std::move(payload));
   InsertCopy(key, record,
              {record.attempt.size, std::move(payload), group.key, store.GetAppendedSequence()});
@@ -219,7 +224,11 @@ void CopyStore::NoteSource(const CopyId& id, HostId source) {
 }
 
 CopyState CopyStore::RenewCopy(const CopyId& id) {
-  if (CopySet* set = FindSet(id.key, id.receiver)) set->change_time = services_.now;
+  if (CopySet* set = FindSet(id.key, id.receiver)) {
+    set->change_time = services_.now;
+    if (IsOrphaned(id.key, id.receiver) && !services_.options.membership->IsRemoved(id.receiver))
+      orphans_.RemoveEntry({id.key, id.receiver});
+  }
   return GetState(id);
 }
 
@@ -292,6 +301,10 @@ void CopyStore::EraseCopy(const CopyId& id) {
   user_byte_counts_.Remove(set->spec.owner_uid, copy.size);
   services_.metrics.held_copy_bytes -= copy.size;
   set->total_size -= copy.size;
+  if (IsOrphaned(key, receiver)) {
+    set->copies.empty() ? orphans_.RemoveEntry({key, receiver})
+                        : orphans_.SetSize({key, receiver}, set->copies.size(), set->total_size);
+  }
   if (!set->copies.empty()) return;
   keys_by_receiver_.erase({receiver, key});
   sets_[key].erase(receiver);
@@ -331,19 +344,6 @@ std::optional<uint64_t> CopyStore::FindSizeForOtherReceiver(const CopyId& id) co
   return std::nullopt;
 }
 
-void CopyStore::EraseCopyIfOlder(const CopyId& id, Time time) {
-  const CopySet* set = FindSet(id.key, id.receiver);
-  if (set != nullptr && set->change_time < time) EraseCopy(id);
-}
-
-void CopyStore::HandleReceipt(HostId receiver, const ReceiptFrame& frame) {
-  if (frame.is_released) return EraseCopy({frame.key, receiver, frame.flow_id, frame.checksum});
-  if (CopySet* set = FindSet(frame.key, receiver)) {
-    set->outcome.Merge(frame.outcome);
-    set->has_success_receipt |= frame.outcome.IsSuccess();
-  }
-}
-
 Outcome CopyStore::FindSuccess(CoflowKey key) const {
   if (const auto coflow = sets_.find(key); coflow != sets_.end()) {
     for (const auto& [receiver, set] : coflow->second) {
@@ -353,76 +353,9 @@ Outcome CopyStore::FindSuccess(CoflowKey key) const {
   return {};
 }
 
-// The receivers take turns, so that each gets one heartbeat in an interval.
-void CopyStore::SendHeartbeat() {
-  if (idle_sets_.empty()) return;
-  const size_t count = idle_sets_.size();
-  heartbeat_timer_.Set(services_.now +
-                       ComputeHeartbeatInterval(count, services_.options.host_loss_timeout) * 3 /
-                           4 / count);
-  const auto next = idle_sets_.lower_bound(next_receiver_);
-  const HostId receiver = (next == idle_sets_.end() ? idle_sets_.begin() : next)->first;
-  next_receiver_ = receiver + 1;
-  SendHeldCopies(receiver);
-}
-
-void CopyStore::SendHeldCopies(HostId receiver) {
-  IdleSets& idle = idle_sets_.at(receiver);
-  const Membership& membership = *services_.options.membership;
-  idle.heartbeat_time = services_.now;
-  idle.removal_time =
-      membership.IsRemoved(receiver) ? std::min(idle.removal_time, services_.now) : kNever;
-  HeldCopiesFrame frame{.time = services_.now, .needs_mirror = idle.needs_mirror};
-  auto key = idle.keys.lower_bound(idle.next_key);
-  while (frame.keys.size() < std::min(idle.keys.size(), kKeysPerHeartbeat)) {
-    if (key == idle.keys.end()) key = idle.keys.begin();
-    frame.keys.push_back(*key++);
-  }
-  idle.next_key = frame.keys.back() + 1;
-  // A receiver calls the copies of an unknown coflow obsolete, and an Offer may yet rely on them.
-  std::erase_if(frame.keys, is_sending_);
-  if (frame.keys.empty()) return;
-  for (size_t index = 0; index < frame.keys.size(); ++index) {
-    const CopySet& set = *FindSet(frame.keys[index], receiver);
-    frame.unknown_outcome_mask |= uint64_t{!set.outcome.IsFinal(set.spec)} << index;
-  }
-  if (membership.Contains(receiver)) return transmitter_.Post(receiver, frame);
-  // The declaration may be a mistake, so the copies of a removed receiver are not freed at once.
-  if (idle.removal_time <= services_.now - services_.options.copy_retention)
-    EraseSets(receiver, frame);
-}
-
-void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame) {
-  const auto idle = idle_sets_.find(receiver);
-  if (idle == idle_sets_.end() || frame.time != idle->second.heartbeat_time) return;
-  idle->second.needs_mirror = frame.needs_mirror;
-  for (const auto& [key, outcome] : frame.outcomes) {
-    if (CopySet* set = FindSet(key, receiver)) set->outcome.Merge(outcome);
-  }
-  // After an outage, more are likely to be obsolete.
-  if (EraseSets(receiver, frame) && idle_sets_.contains(receiver)) SendHeldCopies(receiver);
-}
-
 bool CopyStore::IsMirrorRequested(HostId receiver) const {
   const auto idle = idle_sets_.find(receiver);
   return idle != idle_sets_.end() && idle->second.needs_mirror;
-}
-
-bool CopyStore::EraseSets(HostId receiver, const HeldCopiesFrame& frame) {
-  size_t count = 0;
-  uint64_t pending_release_mask = frame.pending_release_mask;
-  for (const CoflowKey key : frame.keys) {
-    for (const CopySet* set = FindSet(key, receiver);
-         set != nullptr && set->change_time < frame.time && count < kSliceSize;
-         set = FindSet(key, receiver), ++count) {
-      const auto [flow_id, checksum] = set->copies.begin()->first;
-      if ((pending_release_mask & 1) != 0)
-        tombstones_.LogTombstone({receiver, key}, set->copies.begin()->second.group_key);
-      EraseCopy({key, receiver, flow_id, checksum});
-    }
-    pending_release_mask >>= 1;
-  }
-  return count > 0;
 }
 
 bool CopyStore::IsFull() const {

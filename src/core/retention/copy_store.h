@@ -1,6 +1,6 @@
 // The second copies that this host holds for receivers: the flows that it sent, and those that a
-// receiver has copied here. Each is a log record or a blob, and stays until the receiver releases
-// it.
+// receiver has copied here. Each is a log record or a blob. It stays until a job has released it,
+// or until a receiver that has lost nothing no longer needs it; see copy_erasure.cc.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -10,6 +10,8 @@
 #include "core/peer/transmitter.h"
 #include "core/replication/log_writer.h"
 #include "core/retention/copy_tombstones.h"
+#include "core/retention/orphan_table.h"
+#include "core/retention/receiver_continuity.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/peer_monitor.h"
 #include "core/user_counts.h"
@@ -42,12 +44,14 @@ class CopyStore {
 
   // `monitor` monitors the receivers of idle copies. `is_sending` says whether this host still has
   // Sends or reports of a coflow, of which its receivers may not know yet.
-  CopyStore(NodeServices& services, Transmitter& transmitter, LogWriter& log, PeerMonitor& monitor,
-            std::function<bool(CoflowKey)> is_sending)
+  CopyStore(NodeServices& services, Transmitter& transmitter, const Peers& peers, LogWriter& log,
+            PeerMonitor& monitor, OrphanTable& orphans, std::function<bool(CoflowKey)> is_sending)
       : services_(services),
         transmitter_(transmitter),
+        peers_(peers),
         log_(log),
         monitor_(monitor),
+        orphans_(orphans),
         is_sending_(std::move(is_sending)),
         heartbeat_timer_(services.timers, [this] { SendHeartbeat(); }) {}
 
@@ -67,12 +71,14 @@ class CopyStore {
   // A group for one new copy, so that two writers of the same attempt never share a blob.
   Group CreateGroup();
   // Appends the record of a verified copy: `payload`, or the synced blob of `group` if that is
-  // null.
-  void AddCopy(CoflowKey key, const CopyRecord& record, Group group, PayloadRef payload);
+  // null. `is_current` is false if the receiver may have changed since the source got its copy.
+  void AddCopy(CoflowKey key, CopyRecord record, Group group, PayloadRef payload,
+               bool is_current = true);
   // Appends one record for verified copies. It stays on the disk until all of them are erased, so a
   // restart can restore an erased one.
-  void AddBatch(CoflowKey key, const CopyBatchRecord& record, PayloadRef payload);
-  // The same as GetState. A response to an earlier heartbeat then no longer erases the copy.
+  void AddBatch(CoflowKey key, CopyBatchRecord record, PayloadRef payload);
+  // The same as GetState. A response to an earlier heartbeat then no longer erases the copy, and it
+  // is no orphan until the next one.
   CopyState RenewCopy(const CopyId& id);
   // Starts the heartbeats for a coflow of which this host has copies, which otherwise takes a
   // second.
@@ -84,10 +90,17 @@ class CopyStore {
   void EraseCopy(const CopyId& id);
   // Erases the copies of all attempts of the flow.
   void EraseFlow(CoflowKey key, HostId receiver, FlowId flow_id);
-  // Erases the copy, unless one of its coflow and receiver was added or renewed at `time` or later.
-  void EraseCopyIfOlder(const CopyId& id, Time time);
   void HandleReceipt(HostId receiver, const ReceiptFrame& frame);
   void HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame);
+  // `frame` acknowledges a request of this incarnation.
+  void HandleHandover(HostId receiver, const CopyHandoverFrame& frame);
+  // The current incarnation of `receiver` has shown that it has or needs flows of the coflow.
+  void ConfirmCopies(CoflowKey key, HostId receiver);
+  // Returns false if this host has no such copies.
+  bool MarkOrphaned(CoflowKey key, HostId receiver, OrphanCause cause);
+  // Returns the number of copies that it has erased.
+  size_t EraseSetSlice(CoflowKey key, HostId receiver, size_t max_count,
+                       bool needs_tombstones = false);
   // The copy must exist.
   void SetIntegrity(const CopyId& id, Integrity integrity);
   // Repeats the record without a payload, so that the next start checks it unless it is replaced
@@ -117,6 +130,12 @@ class CopyStore {
   // The number of copies of each receiver that has any.
   [[nodiscard]] const std::map<HostId, uint64_t>& GetCopyCounts() const { return copy_counts_; }
 
+  [[nodiscard]] ReceiverContinuity& GetContinuity() { return continuity_; }
+  // See CopyOfferFrame::receiver_state.
+  std::optional<ReceiverState> ExportReceiverState(CoflowKey key, HostId receiver);
+  [[nodiscard]] bool IsOrphaned(CoflowKey key, HostId receiver) const {
+    return receiver != services_.options.host && orphans_.HasEntry({key, receiver});
+  }
   [[nodiscard]] CopyTombstones& GetTombstones() { return tombstones_; }
   [[nodiscard]] size_t CountTombstonedCoflows() const { return tombstones_.CountCoflows(); }
   [[nodiscard]] bool IsSending(CoflowKey key) const { return is_sending_(key); }
@@ -153,6 +172,8 @@ class CopyStore {
     bool has_success_receipt = false;  // Otherwise `outcome` can lack the moves.
     absl::btree_map<std::pair<FlowId, uint64_t>, Copy> copies;  // By flow id and checksum.
     uint64_t total_size = 0;
+    // The lowest of the copies, or that of the last confirmation; see ReceiverContinuity.
+    uint32_t generation = UINT32_MAX;
     Time change_time;  // Of the last new or renewed copy.
     Timer idle_timer;
   };
@@ -169,9 +190,16 @@ class CopyStore {
   // Inserts the copies that are absent. Returns false if that leaves `group` unused.
   bool InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group group,
                    const PayloadRef& payload, LogSequence sequence);
-  // Erases a slice of the copies of those `frame.keys` whose sets are older than `frame.time`, if
-  // there are any.
-  bool EraseSets(HostId receiver, const HeldCopiesFrame& frame);
+
+  // See copy_erasure.cc.
+  [[nodiscard]] bool IsInCurrentGeneration(CoflowKey key, HostId receiver);
+  // For a verdict without a release. Without evidence, it leaves the copy to the next heartbeat.
+  void EraseUnusedCopy(const CopyId& id);
+  // Erases or orphans a slice of the copies of those `frame.keys` whose sets are older than
+  // `frame.time`. Returns false if there are none.
+  bool ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame);
+  // Makes the copies orphans while their receiver is in removed_host_ids.
+  void ApplyRemoval(CoflowKey key, HostId receiver);
   void SendHeartbeat();
   void SendHeldCopies(HostId receiver);
 
@@ -180,15 +208,18 @@ class CopyStore {
     absl::btree_set<CoflowKey> keys;
     CoflowKey next_key = 0;  // To be named in a heartbeat.
     Time heartbeat_time;
-    bool needs_mirror = false;   // Of the last response.
-    Time removal_time = kNever;  // Since when the receiver has been declared removed.
+    BootId heartbeat_boot_id = 0;  // Of the receiver at that time.
+    bool needs_mirror = false;     // Of the last response.
   };
 
   NodeServices& services_;
   Transmitter& transmitter_;
+  const Peers& peers_;
   LogWriter& log_;
   PeerMonitor& monitor_;
+  OrphanTable& orphans_;
   std::function<bool(CoflowKey)> is_sending_;
+  ReceiverContinuity continuity_{services_, peers_, log_};
   CopyTombstones tombstones_{services_, transmitter_, log_};
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;
   absl::btree_set<std::pair<HostId, CoflowKey>> keys_by_receiver_;  // Of `sets_`.

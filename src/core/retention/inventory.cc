@@ -146,6 +146,7 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   if (holding->state == HoldingState::kOpen) return holding;
   if (!spec.recomputable) facts_.ClaimFacts(key, FactKind::kReceiver);
   SetState(holding->state, HoldingState::kOpen);
+  holding->is_orphaned = false;
   ++holding->open_count;
   holding->was_sealed = false;
   // It now takes only the flows that the lead lists for this host.
@@ -191,7 +192,8 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   if (holding.state < HoldingState::kSealed) {
     // Nothing shows that the flows of an earlier incarnation were not released.
     if (holding.state == HoldingState::kSuspended || outcome.IsSuccess()) {
-      holding.manifest = CreateManifest(holding);
+      holding.is_orphaned |= outcome.IsSuccess() && !holding.spec.recomputable;
+      DiscardManifest(holding);
       holding.missing_flows.reset();
     }
     holding.storage.FlushBatch();
@@ -207,6 +209,12 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
     ScheduleExpiry(holding);
   }
   WriteFact(holding);
+}
+
+void Inventory::DiscardManifest(Holding& holding) {
+  holding.manifest->StopMonitoring();
+  if (holding.is_orphaned) holding.orphaned_flows = std::move(holding.manifest);
+  holding.manifest = CreateManifest(holding);
 }
 
 void Inventory::RecordAssignment(Holding& holding, uint32_t flow_count) {
@@ -341,6 +349,7 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
   if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
   SetFlowCharge(holding, state == HoldingState::kReleased ? 0 : holding.CountListedFlows());
   if (state == HoldingState::kReleased) {
+    holding.orphaned_flows.reset();
     holding.storage.DropFlows();
     quarantined_keys_.erase(holding.key);
     holding.missing_flows.reset();
@@ -363,6 +372,7 @@ void Inventory::WriteFact(const Holding& holding) {
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {
+  if (holding.FindOrphanedFlows() != nullptr) return;  // See OrphanTable.
   const NodeOptions& options = services_.options;
   Duration retention = holding.spec.retention;
   if (holding.state == HoldingState::kReleased) {
@@ -391,11 +401,13 @@ void Inventory::ScheduleExpiry(Holding& holding) {
   }
 }
 
+void Inventory::ExpireHolding(Holding& holding) {
+  holding.has_expired_unsealed = !holding.was_sealed && !holding.outcome.IsFailure(holding.spec);
+  ReleaseHolding(holding.spec, holding.key, holding.outcome);
+}
+
 void Inventory::HandleExpiry(Holding& holding) {
-  if (holding.state != HoldingState::kReleased) {
-    holding.has_expired_unsealed = !holding.was_sealed && !holding.outcome.IsFailure(holding.spec);
-    return ReleaseHolding(holding.spec, holding.key, holding.outcome);
-  }
+  if (holding.state != HoldingState::kReleased) return ExpireHolding(holding);
   if (holding.is_release_pending)
     return holding.expiry_timer.Set(RoundUpToSecond(services_.now + 1s));
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
@@ -412,17 +424,19 @@ void Inventory::EraseManifest(Holding& holding) {
   WriteFact(holding);
 }
 
-ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt& attempt) {
+ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt& attempt) const {
   ReceiptFrame receipt{holding.key,
                        attempt.flow_id,
                        attempt.checksum,
                        AttemptResult::kPending,
                        /*is_released=*/!holding.NeedsCopies() && !holding.is_release_pending &&
-                           !holding.MayHaveSucceededElsewhere(),
+                           !holding.MayHaveSucceededElsewhere() && !holding.MayHaveLostManifest(),
                        holding.outcome};
   if (holding.outcome.IsSuccess() && holding.HasAcceptableManifest())
     receipt.result = AttemptResult::kAccepted;
   if (holding.is_moved) receipt.result = AttemptResult::kMoved;
+  if (receipt.result == AttemptResult::kAccepted && !receipt.is_released)
+    receipt.log_sequence = incarnations_.GetSyncedSequence();
   return receipt;
 }
 

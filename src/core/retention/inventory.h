@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "core/retention/flow_storage.h"
+#include "core/retention/incarnation_log.h"
 #include "core/retention/recovery_marker.h"
 #include "core/retention/retention_clock.h"
 #include "core/status/coflow_listing.h"
@@ -57,6 +58,24 @@ struct Holding {
     return was_sealed && quarantine != Quarantine::kOtherAttempts &&
            quarantine != Quarantine::kUnverified;
   }
+  // Whether a job's Release, MoveReceiver or retention has ended it. The record of a failed coflow
+  // does not show that.
+  [[nodiscard]] bool IsReleasedByJob() const {
+    return state == HoldingState::kReleased &&
+           (is_moved || !(has_expired_unsealed || outcome.IsFailure(spec)));
+  }
+  // Whether the coflow can have succeeded with a manifest that this host has lost.
+  [[nodiscard]] bool MayHaveLostManifest() const {
+    if (IsReleasedByJob() || spec.recomputable) return false;
+    return is_orphaned || (outcome.IsSuccess() && !was_sealed);
+  }
+  // The stored flows that only orphan_retention or a job frees, or null if there are none.
+  [[nodiscard]] const Manifest* FindOrphanedFlows() const {
+    const Manifest* flows =
+        state == HoldingState::kSuspended ? manifest.get() : orphaned_flows.get();
+    return is_orphaned && flows != nullptr && flows->CountFlows(FlowState::kStored) > 0 ? flows
+                                                                                        : nullptr;
+  }
   // Whether the flows must have second copies.
   [[nodiscard]] bool NeedsCopies() const {
     return !spec.recomputable && state >= HoldingState::kOpen && state <= HoldingState::kRetained;
@@ -93,6 +112,9 @@ struct Holding {
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
   std::vector<ManifestFlow> removed_flows;  // While it is open: those that were absent before.
+  // It has no sealed manifest, and nothing shows that it has never had one or was released.
+  bool is_orphaned = false;
+  std::unique_ptr<Manifest> orphaned_flows;  // Once such a holding is expiring. No Read gets them.
   FlowStorage storage;
   // Listed, and not stored when the coflow ended. Absent if the manifest was sealed, or this host
   // lacked a part of the list.
@@ -126,6 +148,7 @@ class Inventory {
 
   [[nodiscard]] Holding* FindHolding(CoflowKey key) const;
   [[nodiscard]] const std::map<CoflowKey, HoldingRef>& GetHoldings() const { return holdings_; }
+  [[nodiscard]] IncarnationLog& GetIncarnations() { return incarnations_; }
   [[nodiscard]] bool IsRecovered() const { return is_recovered_; }
   // False while a restart leaves open what this host has of the coflow.
   [[nodiscard]] bool IsKnown(CoflowKey key) const;
@@ -164,6 +187,8 @@ class Inventory {
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);
   // Writes a slice of the facts that ReleaseFlows has changed. Returns true after the last.
   bool WriteReleases(Holding& holding);
+  // Releases an unreleased holding although no job has.
+  void ExpireHolding(Holding& holding);
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
   void SetQuarantine(Holding& holding, Quarantine quarantine);
@@ -186,8 +211,8 @@ class Inventory {
   // The final result of `attempt`, for a holding that has an outcome or is released.
   [[nodiscard]] ReceiptFrame MakeReceipt(const Holding& holding, const Attempt& attempt) const;
   // The same, for an attempt of the manifest.
-  [[nodiscard]] static ReceiptFrame MakeListedReceipt(const Holding& holding,
-                                                      const Attempt& attempt);
+  [[nodiscard]] ReceiptFrame MakeListedReceipt(const Holding& holding,
+                                               const Attempt& attempt) const;
   // Frees the memory of a released holding's manifest.
   void TrimHolding(Holding& holding);
 
@@ -220,6 +245,8 @@ class Inventory {
                                       holding.spec.recomputable);
   }
   const HoldingRef& GetHolding(const CoflowSpec& spec, CoflowKey key);
+  // Empties the manifest of an unsealed holding. An orphaned one keeps the flows.
+  void DiscardManifest(Holding& holding);
   void SetCharge(Holding& holding, uint64_t size);
   void SetFlowCharge(Holding& holding, uint64_t flow_count);
   // Enters a state from kSealed on.
@@ -239,6 +266,7 @@ class Inventory {
   PeerMonitor& holder_monitor_;
   RetentionClock retention_clock_{services_, log_};
   RecoveryMarker recovery_marker_{services_, facts_};
+  IncarnationLog incarnations_{services_, log_};
   std::map<CoflowKey, HoldingRef> holdings_;
   absl::flat_hash_map<uint32_t, Usage> usage_;  // By owner.
   absl::flat_hash_map<HostId, Time> recovery_times_;

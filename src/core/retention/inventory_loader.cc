@@ -13,9 +13,18 @@ void InventoryLoader::RestoreMissingFlows(CoflowKey key, const PayloadRef& paylo
 void InventoryLoader::RestoreSpec(CoflowKey key, const CoflowSpec& spec) {
   if (spec.recomputable) return unsynced_keys_.push_back(key);
   inventory_.GetHolding(spec, key)->storage.MarkLogged();
+  origins_[key].first_sequence = inventory_.log_.GetStore().GetReplaySequence();
 }
 
 void InventoryLoader::FinishReplay() {
+  inventory_.incarnations_.FinishReplay();
+  for (auto& [key, origin] : origins_) {
+    const FactChange change =
+        inventory_.facts_.GetTable().GetCurrentValue({key, FactKind::kReceiver, 0});
+    const auto fact =
+        change.value ? DecodeValue<ReceiverFact>(change.value->GetResidentBytes()) : std::nullopt;
+    if (fact && fact->is_sealed) origin.manifest_history = GetHistoryId(change.version.epoch);
+  }
   for (const CoflowKey key : std::exchange(unsynced_keys_, {})) {
     inventory_.log_.GetStore().Drop(MakeGroup(key, GroupKind::kInbound));
   }
@@ -93,10 +102,22 @@ void InventoryLoader::LoadSlice() {
   }
   if (cursor_) return timer_.Set(inventory_.services_.now + kSliceInterval);
   inventory_.is_recovered_ = true;
+  origins_.clear();
   on_recovered_();
 }
 
+// Within its history, only a release or a new list ends a sealed manifest. Without one, only a
+// directory that was never restored shows that there has been none.
+bool InventoryLoader::MayHaveLostManifest(CoflowKey key) const {
+  const auto origin = origins_.find(key);
+  if (origin == origins_.end()) return false;
+  const auto& [first_sequence, manifest_history] = origin->second;
+  if (!manifest_history) return inventory_.incarnations_.IsInherited(first_sequence);
+  return *manifest_history != inventory_.facts_.GetWitnessGroup().GetWitnessSet().GetHistory();
+}
+
 void InventoryLoader::SuspendHolding(Holding& holding) {
+  holding.is_orphaned |= MayHaveLostManifest(holding.key);
   SetState(holding.state, HoldingState::kSuspended);
   holding.manifest->StopMonitoring();
   holding.missing_flows.reset();
@@ -147,7 +168,9 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     SuspendHolding(*holding);
     return true;
   }
-  holding->manifest = has_manifest ? std::move(manifest_) : inventory_.CreateManifest(*holding);
+  holding->is_orphaned &= !fact->is_sealed && !fact->is_released && fact->digest.flow_count == 0;
+  inventory_.DiscardManifest(*holding);
+  if (has_manifest) holding->manifest = std::move(manifest_);
   holding->digest = fact->digest;
   if (!has_manifest) holding->missing_flows.reset();
   holding->outcome = fact->outcome;
@@ -164,7 +187,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     holding->end_time = inventory_.retention_clock_.ConvertTime(fact->end_time.front());
   // An upper bound, so that the record of a release outlasts the deadline.
   holding->deadline = std::max(holding->deadline, holding->end_time + fact->spec.timeout);
-  if (has_manifest) inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
+  if (has_manifest && !holding->is_orphaned)
+    inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
   HoldingState state = HoldingState::kExpiring;
   if (fact->is_released) {
     state = HoldingState::kReleased;

@@ -39,12 +39,20 @@ class InventoryLoader {
   void ResetRecovery();
 
  private:
+  // What the log had of a holding before the catch-up.
+  struct Origin {
+    LogSequence first_sequence = 0;
+    std::optional<HistoryId> manifest_history;  // Of its sealed manifest.
+  };
+
+  [[nodiscard]] bool MayHaveLostManifest(CoflowKey key) const;
   void LoadSlice();
   // Returns false if the holding needs another slice.
   bool LoadHolding(CoflowKey key);
   void SuspendHolding(Holding& holding);
 
   Inventory& inventory_;
+  absl::btree_map<CoflowKey, Origin> origins_;
   absl::btree_set<CopyId> suspect_flows_;
   absl::flat_hash_map<CoflowKey, std::vector<FlowId>> released_missing_flows_;
   std::vector<CoflowKey> unsynced_keys_;

@@ -54,7 +54,7 @@ void ReceiptSender::SendSlice(CoflowKey key) {
     for (const size_t end = std::min(flows.size(), pass.next_index + kSliceSize);
          pass.next_index < end; ++pass.next_index) {
       const ManifestFlow& flow = flows[pass.next_index];
-      ReceiptFrame receipt = Inventory::MakeListedReceipt(*holding, flow.attempt);
+      ReceiptFrame receipt = inventory_.MakeListedReceipt(*holding, flow.attempt);
       if (IsCurrentLead(services_, holding->spec))
         receipt.time_left = holding->deadline - services_.now;
       transmitter_.Post(

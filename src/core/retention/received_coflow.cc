@@ -47,9 +47,12 @@ void ReceivedCoflow::SetSpec(const CoflowSpec& spec) {
 }
 
 void ReceivedCoflow::RequestList(const CoflowSpec& spec) {
+  const bool was_anonymous = state_ == ReceiveState::kAnonymous;
   SetSpec(spec);
   if (state_ != ReceiveState::kAwaitingList || view_->host_state.list_index ||
       view_->host_state.failure == MissReason::kRefused) {
+    // The view can be older than this object, and may never change again.
+    if (was_anonymous) HandleChange();
     return;
   }
   if (AwaitsElection()) {
@@ -163,8 +166,8 @@ void ReceivedCoflow::AddListedFlow(const ListedFlow& listed) {
 void ReceivedCoflow::Refuse(const Error& cause) {
   if (!view_ || view_->host_state.failure != MissReason::kNone) return;
   ++services_.metrics.coflows_refused;
-  services_.environment.LogWarning(
-      fmt::format("refused coflow {}: {}", view_->spec.id, cause.message));
+  services_.environment.LogWarning(fmt::format("refused coflow {}: {}", view_->spec.id,
+                                               AddOrphanRemedy(services_.metrics, cause).message));
   view_->host_state.failure = MissReason::kRefused;
   view_->host_state.list_index.reset();
   view_->QueryLead();

@@ -349,8 +349,9 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
       (refusal_count == 0 || !holder || uncopied_flows_.contains(id)))
     holding.manifest->WriteParts(/*includes_last_part=*/false);
   if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
-  // The only host with a data directory keeps one copy.
-  if (uncopied_flows_.erase(id) > 0) inventory_.NoteChange(id.first);
+  // No other host has a data directory, or the cluster file omits those that have one.
+  if (services_.options.allow_single_copy && uncopied_flows_.erase(id) > 0)
+    inventory_.NoteChange(id.first);
 }
 
 void Repairer::EnqueueFlow(HostId holder, QueuedFlow flow) {
@@ -378,9 +379,7 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   if (flow->state != FlowState::kStored) return task.retry.Start(holder, 0s, Urgency::kBackground);
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
   if (uncopied_flows_.contains(queued.id)) offer.time_left = holding->deadline - services_.now;
-  // No success may rest on a copy whose holder can be removed at any time.
-  offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount ||
-                          (offer.time_left && facts_.GetWitnessGroup().IsExcludedByDrain(holder));
+  offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount;
   // A holder that may have the copy is awaited until it stalls, unless a deadline is running.
   const bool can_replace = offer.time_left || (queued.is_new_holder && offer.has_alternative);
   PayloadSlicer slicer(1);
@@ -425,12 +424,17 @@ void Repairer::OfferHandover(Holding& holding, const ManifestFlow& flow, Handove
 void Repairer::AcknowledgeHandover(Handover handover) {
   handover.request.is_ack = true;
   facts_.WaitUntilCommitted(0s, [this, handover] {
-    const CopyHandoverFrame& frame = handover.request;
+    CopyHandoverFrame frame = handover.request;
     const ManifestFlow* flow = FindFlow({frame.key, frame.attempt.flow_id}).second;
-    if (flow == nullptr || flow->attempt != frame.attempt ||
-        (flow->holder != handover.source && flow->state == FlowState::kStored)) {
-      transmitter_.Post(handover.source, frame);
-    }
+    const bool is_listed = flow != nullptr && flow->attempt == frame.attempt;
+    if (is_listed && (flow->holder == handover.source || flow->state != FlowState::kStored)) return;
+    // An accepted manifest without the attempt, or with its release, is as much evidence.
+    const Holding* holding = inventory_.FindHolding(frame.key);
+    frame.has_evidence =
+        is_listed ||
+        (holding != nullptr && holding->state == HoldingState::kRetained &&
+         holding->HasAcceptableManifest() && holding->manifest->GetDigest() == holding->digest);
+    transmitter_.Post(handover.source, frame);
   });
 }
 

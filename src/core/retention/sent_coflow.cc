@@ -31,6 +31,7 @@ SentFlow::SentFlow(SentCoflow& sent_coflow, const SendRequest& request)
       coflow(sent_coflow),
       checksum(request.checksum),
       send_time(coflow.services_.now),
+      grant_deadline(coflow.deadline_),
       is_in_memory(!request.payload->IsOnDisk()),
       retry(coflow.sender_.ports_.GetPeers(), [this] { coflow.RepeatOffer(*this); }) {}
 
@@ -116,6 +117,7 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   progress_time_ = services_.now;
   if (flow.is_in_memory) sender_.AddSourceBytes(spec.owner_uid, flow.GetSize());
   flow.is_copy_shared = sender_.copies_.RenewCopy(flow.GetCopyId()) != CopyState::kAbsent;
+  flow.has_earlier_copy = sender_.copies_.FindIntegrity(flow.GetCopyId()).has_value();
   if (sender_.IsCopiedHere(request) && !flow.is_copy_shared) {
     // The flow has taken the room of a copy for another receiver, and the lead knows the moves.
     if (!sender_.copies_.CheckRoom(flow.GetCopyId(), spec.owner_uid, flow.GetSize())) WatchLead();
@@ -297,7 +299,7 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
                       MakeError(ErrorCode::kMissed, "coflow {} is missed: {}", spec.id,
                                 GetName(outcome_.miss_reason))
                           .value(),
-                      /*keeps_copy=*/false);
+                      /*keeps_copy=*/flow.has_earlier_copy);
   }
   if (outcome_.IsMoved(flow.GetReceiver())) {
     return RemoveFlow(flow, flow.MakeFlowError(ErrorCode::kConflict, kMovedCause),
@@ -412,11 +414,24 @@ void SentCoflow::Acknowledge(SentFlow& flow, bool is_standby) {
   flow.retry.AwaitAnswer(receiver, delay, Urgency::kBackground);
 }
 
+bool SentCoflow::IsGrantOutdated(const SentFlow& flow, const GrantFrame& frame) const {
+  if (flow.GetSentSize() < flow.GetSize() || outcome_.HasLowPriority() || IsOver() ||
+      frame.status >= Status::kDemoted) {
+    return false;
+  }
+  const Duration drift = Scale(services_.now - flow.grant_time, 2 * kClockRateTolerance);
+  return services_.now + frame.time_left - drift - kMaxUrgentBackoff > flow.grant_deadline;
+}
+
 void SentCoflow::HandleGrant(SentFlow& flow, const GrantFrame& frame) {
   if (flow.state == SendState::kQueued) return;
   if (frame.RequestsAnnouncement()) {
     return flow.state == SendState::kOffered ? RepeatOffer(flow) : OfferAgainSoon(flow);
   }
+  // The flow may be stored, and the coflow demoted since. The response to an Offer tells both.
+  if (IsGrantOutdated(flow, frame)) return OfferAgainSoon(flow);
+  flow.grant_time = services_.now;
+  flow.grant_deadline = services_.now + frame.time_left;
   sender_.ports_.GetPeers().NoteTimeLeft(flow.GetReceiver(), spec, frame.time_left);
   // A grant's status is the one by which its port schedules, so only a decision is the lead's.
   MergeOutcome(
@@ -470,10 +485,14 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
       break;
   }
   if (frame.is_released || frame.outcome.is_unknown) {
-    return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/!frame.is_released);
+    return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
   }
   if (flow.state == SendState::kQueued) return;
-  if (frame.result != AttemptResult::kPending) flow.Stop();
+  if (frame.result == AttemptResult::kPending) {
+    flow.grant_deadline = kNever;
+  } else {
+    flow.Stop();
+  }
   Acknowledge(flow, /*is_standby=*/frame.result == AttemptResult::kStandby);
 }
 

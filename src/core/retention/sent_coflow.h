@@ -44,6 +44,9 @@ struct SentFlow : OutboundTransfer {
   SentCoflow& coflow;
   const uint64_t checksum;
   const Time send_time;
+  // The last grant's arrival and deadline, which show for how long the next was delayed.
+  Time grant_time = send_time;
+  Time grant_deadline;
   SendState state = SendState::kQueued;
   bool is_in_memory;
   bool is_spilled = false;          // The source is now in this host's store.
@@ -54,6 +57,7 @@ struct SentFlow : OutboundTransfer {
   // An earlier Send made the copy, or an earlier incarnation of the receiver may have stored the
   // flow.
   bool is_copy_shared = false;
+  bool has_earlier_copy = false;    // It may have been acknowledged, so a miss does not erase it.
   bool has_expired_resend = false;  // The bytes that wait now have outlived an earlier grant.
   uint8_t offer_loss_count = 0;
   uint8_t poll_count = 0;
@@ -114,6 +118,9 @@ class SentCoflow final : public OutboundGroup {
   void RegisterAtLead();
   void CheckFlow(SentFlow& flow);
 
+  // Whether a grant for bytes that have all been sent was delayed for long. A receiver relays no
+  // demotion to the sender of a stored flow, so the bytes could get the wrong priority.
+  [[nodiscard]] bool IsGrantOutdated(const SentFlow& flow, const GrantFrame& frame) const;
   void OfferAgainSoon(SentFlow& flow);
   void RepeatOffer(SentFlow& flow);
   void Acknowledge(SentFlow& flow, bool is_standby = false);

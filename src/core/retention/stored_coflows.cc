@@ -36,7 +36,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       migration_(services_, log_, facts_, lead_, inventory_, owner_check_),
       receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
                         [this](HostId host) { mirror_.HandleSilence(host); }),
-      copies_(services_, transmitter_, log_, receiver_monitor_,
+      copies_(services_, transmitter_, peers_, log_, receiver_monitor_, orphan_table_,
               [this](CoflowKey key) {
                 return sender_.HasCoflow(key) || legacy_reporter_.IsReporting(key);
               }),
@@ -122,9 +122,13 @@ void StoredCoflows::ReplayLog() {
             },
             [&](const ScrubPositionRecord& record) { scrubber_.RestorePosition(record); },
             [&](const MissingFlowReleaseRecord& record) { loader_.RestoreReleases(key, record); },
-            [&](const IncarnationRecord& /*record*/) {},
-            [&](const ContinuityRecord& /*record*/) {},
-            [&](const OrphanRecord& /*record*/) {},
+            [&](const IncarnationRecord& record) {
+              inventory_.GetIncarnations().RestoreRecord(key, record);
+            },
+            [&](const ContinuityRecord& record) {
+              copies_.GetContinuity().RestoreRecord(static_cast<HostId>(key), record);
+            },
+            [&](const OrphanRecord& record) { orphan_table_.RestoreRecord(record); },
             [&](const CopyTombstoneRecord& record) {
               copies_.GetTombstones().InsertTombstone(record, key);
             },
@@ -156,6 +160,7 @@ void StoredCoflows::ReplayLog() {
   copies_.FinishReplay();
   for (const CopyId& id : copies_.ListMissingBlobs()) scrubber_.MarkUnreadable(id);
   loader_.FinishReplay();
+  orphans_.FinishReplay();
   migration_.FinishReplay();
 }
 
@@ -228,6 +233,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   if (facts_.GetWitnessGroup().GetWitnesses().empty())
     repairer_.CheckHolder(services_.options.host);
   mirror_.CheckPartner(peer);
+  copies_.GetContinuity().HandleIncarnation(peer);
   if (!has_restarted) copies_.HandleFirstContact(peer);
   search_.HandleIncarnation(peer);
   sender_.HandleIncarnation(peer);
@@ -251,6 +257,7 @@ bool StoredCoflows::PropagateChanges() {
       if (CoflowView* view = follower_.FindView(key))
         view->MergeOutcome(holding->outcome.GetStatuses());
       for (const CopyId& id : loader_.TakeSuspectFlows(*holding)) scrubber_.MarkUnreadable(id);
+      orphans_.HandleChange(*holding);
       receipts_.HandleChange(*holding);
       copy_receiver_.HandleChange(*holding);
       repairer_.HandleChange(*holding);
@@ -305,8 +312,7 @@ void StoredCoflows::SetDraining(bool is_draining) {
   receiver_.GetLimits().SetDraining(is_draining);
   lead_.SetDraining(is_draining);
   witness_.SetDraining(is_draining, [this] {
-    NodeMetrics metrics;
-    AddGauges(metrics);
+    const NodeMetrics metrics = GetGauges();
     return CountDrainWork(metrics) == metrics.witnessed_hosts;
   });
   facts_.SetDraining(is_draining);
@@ -322,7 +328,16 @@ void StoredCoflows::ConfirmPeers() {
   witness_.ConfirmCoordinators();
 }
 
-void StoredCoflows::PrepareShutdown() { log_.GetStore().RequestSync(); }
+void StoredCoflows::PrepareShutdown() {
+  copies_.GetContinuity().LogAllPositions();
+  log_.GetStore().RequestSync();
+}
+
+NodeMetrics StoredCoflows::GetGauges() const {
+  NodeMetrics metrics;
+  AddGauges(metrics);
+  return metrics;
+}
 
 void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   sinks_.GetBuffers().drain.LimitIngressGauges(metrics);

@@ -14,6 +14,7 @@
 #include "core/retention/legacy_copy_reporter.h"
 #include "core/retention/list_requests.h"
 #include "core/retention/migration.h"
+#include "core/retention/orphan_manager.h"
 #include "core/retention/quarantine.h"
 #include "core/retention/readers.h"
 #include "core/retention/receiver.h"
@@ -99,6 +100,7 @@ class StoredCoflows {
   void ConfirmPeers();
   void PrepareShutdown();
   void AddGauges(NodeMetrics& metrics) const;
+  [[nodiscard]] OrphanManager& GetOrphans() { return orphans_; }
   [[nodiscard]] std::optional<Error> GetFencingError() const { return facts_.GetFencingError(); }
 
  private:
@@ -112,6 +114,9 @@ class StoredCoflows {
   void HandleMerge(bool is_first);
   void HandleCaughtUp();
   void LoadHoldings();
+  [[nodiscard]] NodeMetrics GetGauges() const;
+  // Adds the evidence for `response.keys`, and sends it.
+  void SendVerdicts(HostId holder, const HeldCopiesFrame& heartbeat, ObsoleteCopiesFrame response);
   void AnswerHeartbeatsIfDrained();
   void HandleCopyResult(HostId destination, HostId receiver, const CopyResultFrame& frame);
   // A check of a received flow or a copy has failed for the first time.
@@ -158,7 +163,10 @@ class StoredCoflows {
   ReleaseAdopter release_adopter_{services_, inventory_};
   Migration migration_;
   PeerMonitor receiver_monitor_;
+  OrphanTable orphan_table_{services_, log_,
+                            [this](OrphanTable::Id id) { return orphans_.EraseSlice(id); }};
   CopyStore copies_;
+  OrphanManager orphans_{services_, orphan_table_, inventory_, copies_};
   LegacyCopyReporter legacy_reporter_;
   LegacyCopyCollector legacy_collector_;
   CopyLossReporter loss_reporter_;

@@ -14,13 +14,20 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
   legacy_reporter_.HandleOffer(peer, key, frame);
   const CopyId id = MakeCopyId(key, frame.receiver, frame.attempt);
-  copy_receiver_.HandleOffer(peer, key, frame, sender_.FinishCopy(id),
-                             receiver_.GetLimits().IsDraining());
+  if (peer == frame.receiver) copies_.ConfirmCopies(key, peer);
+  DrainState drain_state = DrainState::kNone;
+  if (receiver_.GetLimits().IsDraining()) {
+    // The gauges are costly, and an offer with an alternative is refused in either state.
+    drain_state = !frame.has_alternative && CountDrainWork(GetGauges()) == 0 ? DrainState::kFinished
+                                                                             : DrainState::kRunning;
+  }
+  copy_receiver_.HandleOffer(peer, key, frame, sender_.FinishCopy(id), drain_state);
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
   const CopyId id = MakeCopyId(key, peer, frame.attempt);
+  copies_.ConfirmCopies(key, peer);
   const std::optional<Integrity> integrity = copies_.FindIntegrity(id);
   if (integrity == Integrity::kIntact) {
     copy_sender_.StartCopy(peer, key, {frame.spec, peer, frame.attempt}, copies_.FindPayload(id),
@@ -36,6 +43,11 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyResultFrame& frame) {
   if (frame.result == CopyResult::kRefused && search_.HasAbsentFlows()) search_.Start();
   if (frame.result == CopyResult::kStored && frame.IsForReceiver(services_.options.host))
     receiver_.ConfirmCopy(peer, frame.key, frame.attempt);
+  // A receiver takes only the flows of its manifests.
+  if (frame.result == CopyResult::kStored && frame.IsForReceiver(peer) &&
+      copy_sender_.IsTransferring(peer, frame.key, frame.attempt.flow_id)) {
+    copies_.ConfirmCopies(frame.key, peer);
+  }
   copy_sender_.HandleResult(peer, frame);
 }
 
@@ -62,7 +74,8 @@ void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
     const Error cause =
         MakeError(ErrorCode::kResourceExhausted,
                   "no host takes the second copy of flow {} ({} bytes); on host {} it "
-                  "would exceed storage_quota_bytes, max_flow_count or user_quota_share",
+                  "would exceed storage_quota_bytes, max_flow_count or user_quota_share; "
+                  "`coflow orphans prune` frees the orphans there, if it has any",
                   flow_id, frame.attempt.size, destination)
             .value();
     receiver_.RefuseCoflow(frame.key, cause);
@@ -126,12 +139,19 @@ bool StoredCoflows::IsCopyUnused(CoflowKey key, const Attempt& attempt) const {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
   if (frame.is_ack) return handover_.HandleAck(peer, frame);
+  // The response to a heartbeat makes the copy an orphan too.
+  const Holding* holding = inventory_.FindHolding(frame.key);
+  if (holding != nullptr && holding->MayHaveLostManifest()) return;
   if (!IsCopyUnused(frame.key, frame.attempt)) return repairer_.HandOverCopy(peer, frame);
   const auto acknowledge = [this, peer, frame] {
     if (!IsCopyUnused(frame.key, frame.attempt)) return;
     receiver_.RevokeCopy(peer, frame.key, frame.attempt.flow_id);
-    transmitter_.Post(peer,
-                      CopyHandoverFrame{frame.key, frame.attempt, frame.time, /*is_ack=*/true});
+    // A holding is open only while the lead is undecided, so none of its flows is acknowledged.
+    const Holding* current = inventory_.FindHolding(frame.key);
+    const bool has_evidence =
+        current != nullptr && (current->state == HoldingState::kOpen || current->IsReleasedByJob());
+    transmitter_.Post(peer, CopyHandoverFrame{frame.key, frame.attempt, frame.time, /*is_ack=*/true,
+                                              has_evidence});
   };
   facts_.ConfirmCurrent(acknowledge);
 }
@@ -150,6 +170,26 @@ std::vector<KeyedOutcome> StoredCoflows::ListOutcomes(const HeldCopiesFrame& fra
   return outcomes;
 }
 
+void StoredCoflows::SendVerdicts(HostId holder, const HeldCopiesFrame& heartbeat,
+                                 ObsoleteCopiesFrame response) {
+  const IncarnationLog& incarnations = inventory_.GetIncarnations();
+  ErasureEvidence& evidence = response.evidence;
+  evidence.log_sequence = incarnations.GetSyncedSequence();
+  evidence.is_rolled_back = !std::ranges::all_of(
+      heartbeat.evidence.positions,
+      [&](const LogPosition& position) { return incarnations.IncludesPosition(position); });
+  uint64_t key_bit = 1;
+  for (const CoflowKey key : response.keys) {
+    if (const Holding* holding = inventory_.FindHolding(key)) {
+      if (holding->is_release_pending) response.pending_release_mask |= key_bit;
+      if (holding->IsReleasedByJob()) evidence.release_mask |= key_bit;
+      if (holding->MayHaveLostManifest()) evidence.orphan_mask |= key_bit;
+    }
+    key_bit <<= 1;
+  }
+  transmitter_.Post(holder, response);
+}
+
 void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   last_heartbeats_[peer] = frame;
   AnswerHeartbeatsIfDrained();
@@ -160,17 +200,14 @@ void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   ObsoleteCopiesFrame first_response{
       {.time = frame.time, .needs_mirror = response.needs_mirror, .outcomes = ListOutcomes(frame)}};
   // A receiver that cannot commit must still get its copies mirrored.
-  if (response.needs_mirror || frame.needs_mirror || !first_response.outcomes.empty())
-    transmitter_.Post(peer, first_response);
+  if (response.needs_mirror || frame.needs_mirror || !first_response.outcomes.empty() ||
+      !frame.evidence.positions.empty()) {
+    SendVerdicts(peer, frame, std::move(first_response));
+  }
   if (response.keys.empty()) return;
-  facts_.ConfirmCurrent([this, peer, response]() mutable {
+  facts_.ConfirmCurrent([this, peer, frame, response]() mutable {
     std::erase_if(response.keys, [&](CoflowKey key) { return !AreCopiesObsolete(key); });
-    uint64_t key_bit = 1;
-    for (const CoflowKey key : response.keys) {
-      if (inventory_.IsReleasePending(key)) response.pending_release_mask |= key_bit;
-      key_bit <<= 1;
-    }
-    if (!response.keys.empty()) transmitter_.Post(peer, response);
+    if (!response.keys.empty()) SendVerdicts(peer, frame, response);
   });
 }
 
@@ -199,7 +236,7 @@ void StoredCoflows::AnswerHeartbeatsIfDrained() {
         return holding != nullptr && holding->state == HoldingState::kReleased &&
                !holding->MayHaveSucceededElsewhere();
       });
-      if (!response.keys.empty()) transmitter_.Post(peer, response);
+      if (!response.keys.empty()) SendVerdicts(peer, heartbeat, std::move(response));
     });
   }
 }

@@ -74,7 +74,7 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
       [&](ListRequest& list) { list_requests_.HandleRequest(handle, uid, list); },
       [&](auto& /*gather_message*/) { COFLOW_CHECK(false); }};
   if (result) std::visit(dispatch, request);
-  if (!result) environment.SendReply(handle, std::move(result.error()));
+  if (!result) environment.SendReply(handle, AddOrphanRemedy(services_.metrics, result.error()));
 }
 
 void StoredCoflows::HandleOpen(RequestHandle handle, OpenRequest request) {
@@ -87,6 +87,7 @@ void StoredCoflows::HandleOpen(RequestHandle handle, OpenRequest request) {
   lead_.Open(std::move(request),
              limits.GetRefusal(spec, 0, limits.GetPendingReleases().GetRefund(spec.owner_uid)),
              [this, handle, spec, watch, is_watching](Result<> opened) {
+               if (!opened) opened.error() = AddOrphanRemedy(services_.metrics, opened.error());
                // The lead forgets a coflow that has ended, and an Open of it has nothing to do.
                if (!opened && opened.error().code == ErrorCode::kOutcomeUnknown) {
                  const auto fact =

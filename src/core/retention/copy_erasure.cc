@@ -1,0 +1,169 @@
+// How a CopyStore learns that copies are obsolete, and which evidence lets it erase them.
+#include "core/retention/copy_store.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kKeysPerHeartbeat = 40;
+
+}  // namespace
+
+// The receivers take turns, so that each gets one heartbeat in an interval.
+void CopyStore::SendHeartbeat() {
+  if (idle_sets_.empty()) return;
+  const size_t count = idle_sets_.size();
+  heartbeat_timer_.Set(services_.now +
+                       ComputeHeartbeatInterval(count, services_.options.host_loss_timeout) * 3 /
+                           4 / count);
+  const auto next = idle_sets_.lower_bound(next_receiver_);
+  const HostId receiver = (next == idle_sets_.end() ? idle_sets_.begin() : next)->first;
+  next_receiver_ = receiver + 1;
+  SendHeldCopies(receiver);
+}
+
+void CopyStore::SendHeldCopies(HostId receiver) {
+  IdleSets& idle = idle_sets_.at(receiver);
+  const Membership& membership = *services_.options.membership;
+  const bool is_member = membership.Contains(receiver);
+  continuity_.LogPositions(receiver);
+  idle.heartbeat_time = services_.now;
+  idle.heartbeat_boot_id = peers_.GetBootId(receiver);
+  HeldCopiesFrame frame{.time = services_.now, .needs_mirror = idle.needs_mirror};
+  auto key = idle.keys.lower_bound(idle.next_key);
+  while (frame.keys.size() <
+         std::min(idle.keys.size(), is_member ? kKeysPerHeartbeat : kSliceSize / 4)) {
+    if (key == idle.keys.end()) key = idle.keys.begin();
+    frame.keys.push_back(*key++);
+  }
+  idle.next_key = frame.keys.back() + 1;
+  // A receiver calls the copies of an unknown coflow obsolete, and an Offer may yet rely on them.
+  std::erase_if(frame.keys, is_sending_);
+  for (const CoflowKey idle_key : frame.keys) ApplyRemoval(idle_key, receiver);
+  if (frame.keys.empty() || !is_member) return;
+  for (size_t index = 0; index < frame.keys.size(); ++index) {
+    const CopySet& set = *FindSet(frame.keys[index], receiver);
+    const bool needs_outcome =
+        !set.outcome.IsFinal(set.spec) && !IsOrphaned(frame.keys[index], receiver);
+    frame.unknown_outcome_mask |= uint64_t{needs_outcome} << index;
+  }
+  frame.evidence.positions = continuity_.ListEarlierPositions(receiver);
+  transmitter_.Post(receiver, frame);
+}
+
+// The declaration may be a mistake, and can be undone.
+void CopyStore::ApplyRemoval(CoflowKey key, HostId receiver) {
+  const auto orphan = orphans_.GetEntries().find({key, receiver});
+  if (services_.options.membership->IsRemoved(receiver)) {
+    MarkOrphaned(key, receiver, OrphanCause::kReceiverRemoved);
+  } else if (orphan != orphans_.GetEntries().end() &&
+             orphan->second.cause == OrphanCause::kReceiverRemoved) {
+    orphans_.RemoveEntry({key, receiver});
+  }
+}
+
+void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame) {
+  const auto idle = idle_sets_.find(receiver);
+  // The positions of a heartbeat were chosen for one incarnation.
+  if (idle == idle_sets_.end() || frame.time != idle->second.heartbeat_time ||
+      idle->second.heartbeat_boot_id != peers_.GetBootId(receiver)) {
+    return;
+  }
+  idle->second.needs_mirror = frame.needs_mirror;
+  continuity_.HandleResponse(receiver, frame);
+  for (const auto& [key, outcome] : frame.outcomes) {
+    if (CopySet* set = FindSet(key, receiver)) set->outcome.Merge(outcome);
+  }
+  // After an outage, more are likely to be obsolete.
+  if (ApplyVerdicts(receiver, frame) && idle_sets_.contains(receiver)) SendHeldCopies(receiver);
+}
+
+bool CopyStore::ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame) {
+  size_t count = 0;
+  uint64_t key_bit = 1;
+  for (const CoflowKey key : frame.keys) {
+    const uint64_t bit = std::exchange(key_bit, key_bit << 1);
+    const CopySet* set = FindSet(key, receiver);
+    if (set == nullptr || set->change_time >= frame.time || count >= kSliceSize) continue;
+    const bool is_pending = (frame.pending_release_mask & bit) != 0;
+    const bool is_released = is_pending || (frame.evidence.release_mask & bit) != 0;
+    // A copy for this host itself is from release 0.3.0 or earlier, and duplicates a holding.
+    if (is_released || receiver == services_.options.host ||
+        ((frame.evidence.orphan_mask & bit) == 0 && IsInCurrentGeneration(key, receiver))) {
+      count += EraseSetSlice(key, receiver, kSliceSize - count, /*needs_tombstones=*/is_pending);
+    } else if (!IsOrphaned(key, receiver)) {
+      count += MarkOrphaned(key, receiver, OrphanCause::kUnknownToReceiver);
+    }
+  }
+  return count > 0;
+}
+
+size_t CopyStore::EraseSetSlice(CoflowKey key, HostId receiver, size_t max_count,
+                                bool needs_tombstones) {
+  size_t count = 0;
+  for (const CopySet* set = FindSet(key, receiver); set != nullptr && count < max_count;
+       set = FindSet(key, receiver), ++count) {
+    const auto& [copy_key, copy] = *set->copies.begin();
+    if (needs_tombstones) tombstones_.LogTombstone({receiver, key}, copy.group_key);
+    EraseCopy({key, receiver, copy_key.first, copy_key.second});
+  }
+  return count;
+}
+
+void CopyStore::HandleReceipt(HostId receiver, const ReceiptFrame& frame) {
+  CopySet* set = FindSet(frame.key, receiver);
+  if (set == nullptr) return;
+  const CopyId id{frame.key, receiver, frame.flow_id, frame.checksum};
+  const bool is_accepted = frame.result == AttemptResult::kAccepted;
+  if (frame.is_released) {
+    return is_accepted || frame.result == AttemptResult::kMoved ? EraseCopy(id)
+                                                                : EraseUnusedCopy(id);
+  }
+  set->outcome.Merge(frame.outcome);
+  set->has_success_receipt |= frame.outcome.IsSuccess();
+  if (!is_accepted) return;
+  ConfirmCopies(frame.key, receiver);
+  continuity_.AddPosition(receiver, frame.log_sequence);
+}
+
+void CopyStore::HandleHandover(HostId receiver, const CopyHandoverFrame& frame) {
+  const CopySet* set = FindSet(frame.key, receiver);
+  if (set == nullptr || set->change_time >= frame.time) return;
+  const CopyId id = MakeCopyId(frame.key, receiver, frame.attempt);
+  if (frame.has_evidence) return EraseCopy(id);
+  if (IsInCurrentGeneration(frame.key, receiver)) return EraseUnusedCopy(id);
+  MarkOrphaned(frame.key, receiver, OrphanCause::kUnknownToReceiver);
+}
+
+void CopyStore::EraseUnusedCopy(const CopyId& id) {
+  if (IsInCurrentGeneration(id.key, id.receiver) &&
+      continuity_.ListEarlierPositions(id.receiver).empty()) {
+    EraseCopy(id);
+  }
+}
+
+bool CopyStore::IsInCurrentGeneration(CoflowKey key, HostId receiver) {
+  const CopySet* set = FindSet(key, receiver);
+  return set != nullptr && set->generation == continuity_.GetGeneration(receiver);
+}
+
+void CopyStore::ConfirmCopies(CoflowKey key, HostId receiver) {
+  CopySet* set = FindSet(key, receiver);
+  if (set == nullptr) return;
+  set->generation = continuity_.GetGeneration(receiver);
+  if (IsOrphaned(key, receiver)) orphans_.RemoveEntry({key, receiver});
+}
+
+bool CopyStore::MarkOrphaned(CoflowKey key, HostId receiver, OrphanCause cause) {
+  CopySet* set = receiver == services_.options.host ? nullptr : FindSet(key, receiver);
+  if (set == nullptr) return false;
+  if (cause == OrphanCause::kUnknownToReceiver) set->generation = 0;
+  orphans_.AddEntry({key, receiver}, cause);
+  orphans_.SetSize({key, receiver}, set->copies.size(), set->total_size);
+  return true;
+}
+
+std::optional<ReceiverState> CopyStore::ExportReceiverState(CoflowKey key, HostId receiver) {
+  return IsInCurrentGeneration(key, receiver) ? continuity_.ExportState(receiver) : std::nullopt;
+}
+
+}  // namespace coflow

@@ -1,0 +1,113 @@
+#include "core/retention/orphan_manager.h"
+
+#include "base/error.h"
+
+namespace coflow {
+
+void OrphanManager::FinishReplay() {
+  std::vector<OrphanTable::Id> stale_ids;
+  for (const auto& [id, entry] : table_.GetEntries()) {
+    Holding* holding = IsOwn(id) ? inventory_.FindHolding(id.first) : nullptr;
+    if (holding != nullptr) {
+      holding->is_orphaned = true;
+    } else if (!copies_.MarkOrphaned(id.first, id.second, entry.cause)) {
+      stale_ids.push_back(id);
+    }
+  }
+  for (const OrphanTable::Id& id : stale_ids) table_.RemoveEntry(id);
+}
+
+void OrphanManager::HandleChange(const Holding& holding) {
+  if (holding.state == HoldingState::kRestored) return;
+  const OrphanTable::Id id{holding.key, services_.options.host};
+  const Manifest* flows = holding.FindOrphanedFlows();
+  if (flows == nullptr) return table_.RemoveEntry(id);
+  table_.AddEntry(id, OrphanCause::kNoManifest);
+  table_.SetSize(id, flows->CountFlows(FlowState::kStored), flows->GetTotalSize());
+}
+
+size_t OrphanManager::EraseSlice(OrphanTable::Id id) {
+  if (!IsOwn(id)) return copies_.EraseSetSlice(id.first, id.second, kSliceSize);
+  Holding* holding = inventory_.FindHolding(id.first);
+  if (holding != nullptr && holding->state == HoldingState::kRestored) return 0;
+  table_.RemoveEntry(id);
+  if (holding != nullptr && holding->FindOrphanedFlows() != nullptr)
+    inventory_.ExpireHolding(*holding);
+  return 1;
+}
+
+bool OrphanManager::IsListed(OrphanTable::Id id) const {
+  const auto entry = table_.GetEntries().find(id);
+  if (entry == table_.GetEntries().end() || entry->second.is_pruned) return false;
+  if (!IsOwn(id)) return true;
+  const Holding* holding = inventory_.FindHolding(id.first);
+  return holding != nullptr && holding->FindOrphanedFlows() != nullptr;
+}
+
+OrphanReport OrphanManager::MakeReport(OrphanTable::Id id, const CoflowSpec& spec,
+                                       const Attempt& attempt) const {
+  const OrphanTable::Entry& entry = table_.GetEntries().at(id);
+  return {MakeCopyId(id.first, id.second, attempt), spec, attempt.size, entry.cause,
+          std::max<Duration>(entry.expiry - services_.now, 0s)};
+}
+
+void OrphanManager::ListCopies(OrphanTable::Id id, const CopyId* after,
+                               std::vector<OrphanReport>& page) {
+  CopyStore::Position position{id.first};
+  if (after != nullptr) position.last_copy = {after->flow_id, after->checksum};
+  while (page.size() < kMaxOrphanPageSize) {
+    const std::optional<CopyRecord> copy = copies_.TakeNextCopy(id.second, position);
+    if (!copy || position.key != id.first) return;
+    page.push_back(MakeReport(id, copy->spec, copy->attempt));
+  }
+}
+
+void OrphanManager::ListFlows(OrphanTable::Id id, const CopyId* after,
+                              std::vector<OrphanReport>& page) const {
+  const Holding& holding = *inventory_.FindHolding(id.first);
+  const Manifest& manifest = *holding.FindOrphanedFlows();
+  const std::vector<ManifestFlow>& flows = manifest.GetFlows();
+  const ManifestFlow* last_flow = after != nullptr ? manifest.FindFlow(after->flow_id) : nullptr;
+  for (size_t index = last_flow != nullptr ? last_flow - flows.data() + 1 : 0;
+       index < flows.size() && page.size() < kMaxOrphanPageSize; ++index) {
+    if (flows[index].state == FlowState::kStored)
+      page.push_back(MakeReport(id, holding.spec, flows[index].attempt));
+  }
+}
+
+std::vector<OrphanReport> OrphanManager::ListOrphans(const std::optional<CopyId>& after) {
+  std::vector<OrphanReport> page;
+  const auto& entries = table_.GetEntries();
+  const OrphanTable::Id first_id =
+      after ? OrphanTable::Id{after->key, after->receiver} : OrphanTable::Id{};
+  for (auto entry = entries.lower_bound(first_id);
+       entry != entries.end() && page.size() < kMaxOrphanPageSize; ++entry) {
+    const OrphanTable::Id id = entry->first;
+    if (!IsListed(id)) continue;
+    const CopyId* last_id = after && id == first_id ? &*after : nullptr;
+    IsOwn(id) ? ListFlows(id, last_id, page) : ListCopies(id, last_id, page);
+  }
+  return page;
+}
+
+Result<PayloadRef> OrphanManager::GetPayload(const CopyId& id) {
+  const OrphanTable::Id entry_id{id.key, id.receiver};
+  PayloadRef payload;
+  if (IsListed(entry_id) && IsOwn(entry_id)) {
+    Holding& holding = *inventory_.FindHolding(id.key);
+    const ManifestFlow* flow = holding.FindOrphanedFlows()->FindFlow(id.flow_id);
+    PayloadSlicer slicer(1);
+    if (flow != nullptr && flow->state == FlowState::kStored &&
+        flow->attempt.checksum == id.checksum) {
+      payload = holding.storage.GetPayload(*flow, slicer);
+    }
+  } else if (IsListed(entry_id)) {
+    payload = copies_.FindPayload(id);
+  }
+  if (payload) return payload;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "host {} has no orphan of flow {} for host {} with checksum {:016x}",
+                   services_.options.host, id.flow_id, id.receiver, id.checksum);
+}
+
+}  // namespace coflow

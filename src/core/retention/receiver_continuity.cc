@@ -1,0 +1,123 @@
+#include "core/retention/receiver_continuity.h"
+
+namespace coflow {
+
+void ReceiverContinuity::RestoreRecord(HostId receiver, const ContinuityRecord& record) {
+  Store& store = log_.GetStore();
+  Entry& entry = entries_[receiver];
+  if (entry.record_sequence != 0)
+    store.MarkReplaced(MakeGroup(receiver, GroupKind::kContinuity), entry.record_sequence);
+  entry = {record, store.GetReplaySequence()};
+}
+
+void ReceiverContinuity::HandleIncarnation(HostId peer) {
+  if (entries_.contains(peer)) UpdateEntry(peer);
+}
+
+ReceiverContinuity::Entry& ReceiverContinuity::UpdateEntry(HostId receiver) {
+  const auto [found, is_new] = entries_.try_emplace(receiver);
+  Entry& entry = found->second;
+  ContinuityRecord& record = entry.record;
+  const BootId boot_id = peers_.GetBootId(receiver);
+  const DirectoryId directory_id = peers_.GetDirectoryId(receiver);
+  if (!is_new && boot_id == 0) return entry;
+  const bool was_bound = entry.IsBound();
+  const bool is_same_incarnation = std::exchange(record.boot_id, boot_id) == boot_id;
+  const bool has_same_id = std::exchange(record.state.directory_id, directory_id) == directory_id;
+  if (is_new || (was_bound && !is_same_incarnation && !(has_same_id && directory_id != 0))) {
+    StartGeneration(receiver, entry);
+  } else if (!was_bound || !has_same_id) {
+    LogEntry(receiver, entry);
+    // The copies that were written before the first contact can be acknowledged from now on.
+    log_.GetStore().RequestSync();
+  }
+  return entry;
+}
+
+void ReceiverContinuity::StartGeneration(HostId receiver, Entry& entry) {
+  ++entry.record.generation;
+  entry.record.state.positions.clear();
+  LogEntry(receiver, entry);
+}
+
+void ReceiverContinuity::MergePosition(Entry& entry, const LogPosition& position) {
+  std::vector<LogPosition>& positions = entry.record.state.positions;
+  auto found = std::ranges::find(positions, position.boot_id, &LogPosition::boot_id);
+  if (found == positions.end() && positions.size() < kMaxLogPositionCount)
+    found = positions.emplace(found);
+  // A log that includes a position also includes the lower ones, unless it was rolled back between.
+  if (found == positions.end())
+    found = std::ranges::min_element(positions, {}, &LogPosition::sequence);
+  if (position.sequence <= found->sequence) return;
+  *found = position;
+  entry.has_unlogged_position = true;
+}
+
+void ReceiverContinuity::AddPosition(HostId receiver, LogSequence sequence) {
+  if (sequence != 0) MergePosition(UpdateEntry(receiver), {peers_.GetBootId(receiver), sequence});
+}
+
+std::vector<LogPosition> ReceiverContinuity::ListEarlierPositions(HostId receiver) {
+  std::vector<LogPosition> positions;
+  std::ranges::remove_copy(UpdateEntry(receiver).record.state.positions,
+                           std::back_inserter(positions), peers_.GetBootId(receiver),
+                           &LogPosition::boot_id);
+  return positions;
+}
+
+void ReceiverContinuity::HandleResponse(HostId receiver, const ObsoleteCopiesFrame& frame) {
+  const ErasureEvidence& evidence = frame.evidence;
+  // A heartbeat can have two responses.
+  if (evidence.is_rolled_back && !ListEarlierPositions(receiver).empty()) {
+    services_.environment.LogWarning(fmt::format(
+        "the log of host {} lacks records that it had synced; its disk was rolled back", receiver));
+    StartGeneration(receiver, UpdateEntry(receiver));
+  }
+  if (evidence.log_sequence == 0) return;
+  if (Entry& entry = UpdateEntry(receiver); entry.import_time < frame.time) {
+    std::erase_if(entry.record.state.positions, [&](const LogPosition& position) {
+      return position.boot_id != entry.record.boot_id;
+    });
+  }
+  AddPosition(receiver, evidence.log_sequence);
+}
+
+std::optional<ReceiverState> ReceiverContinuity::ExportState(HostId receiver) {
+  const Entry& entry = UpdateEntry(receiver);
+  if (entry.IsBound() && entry.record.state.directory_id == 0) return std::nullopt;
+  return entry.record.state;
+}
+
+bool ReceiverContinuity::ImportState(HostId receiver, const ReceiverState& state) {
+  Entry& entry = UpdateEntry(receiver);
+  if (state.directory_id == 0) return true;
+  if (!entry.IsBound()) {
+    entry.record.state.directory_id = state.directory_id;
+    LogEntry(receiver, entry);
+  }
+  if (entry.record.state.directory_id != state.directory_id) return false;
+  for (const LogPosition& position : state.positions) MergePosition(entry, position);
+  entry.import_time = services_.now;
+  LogPositions(receiver);
+  return true;
+}
+
+void ReceiverContinuity::LogPositions(HostId receiver) {
+  Entry& entry = UpdateEntry(receiver);
+  if (entry.has_unlogged_position && !log_.GetStore().GetWriteError()) LogEntry(receiver, entry);
+}
+
+void ReceiverContinuity::LogAllPositions() {
+  for (const auto& [receiver, entry] : entries_) LogPositions(receiver);
+}
+
+void ReceiverContinuity::LogEntry(HostId receiver, Entry& entry) {
+  Store& store = log_.GetStore();
+  const Group group = MakeGroup(receiver, GroupKind::kContinuity);
+  log_.AppendRecord(group, entry.record);
+  if (entry.record_sequence != 0) store.MarkReplaced(group, entry.record_sequence);
+  entry.record_sequence = store.GetAppendedSequence();
+  entry.has_unlogged_position = false;
+}
+
+}  // namespace coflow

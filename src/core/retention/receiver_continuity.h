@@ -1,0 +1,68 @@
+// Tells a holder whether a receiver still has everything that it had when a copy was written. If
+// so, a coflow that it does not know has been released, or has never succeeded.
+//
+// That needs the same directory, and a log that includes each position at which the receiver has
+// reported a success; see IncarnationLog. Any other change starts a new *generation*. Each copy
+// records the generation in which it was written.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/peer/peers.h"
+#include "core/replication/log_writer.h"
+#include "wire/stored_frames.h"
+
+namespace coflow {
+
+class ReceiverContinuity {
+ public:
+  ReceiverContinuity(NodeServices& services, const Peers& peers, LogWriter& log)
+      : services_(services), peers_(peers), log_(log) {}
+
+  void RestoreRecord(HostId receiver, const ContinuityRecord& record);
+  void HandleIncarnation(HostId peer);
+
+  // Never 0.
+  uint32_t GetGeneration(HostId receiver) { return UpdateEntry(receiver).record.generation; }
+  // The current incarnation of `receiver` has synced its log up to `sequence`, unless that is 0.
+  void AddPosition(HostId receiver, LogSequence sequence);
+  // Those that the current incarnation has yet to find in its log.
+  std::vector<LogPosition> ListEarlierPositions(HostId receiver);
+  // `frame` is the current incarnation's response to a heartbeat with ListEarlierPositions.
+  void HandleResponse(HostId receiver, const ObsoleteCopiesFrame& frame);
+
+  // For another holder. It is absent for a receiver of release 0.6.0, which names no directory.
+  std::optional<ReceiverState> ExportState(HostId receiver);
+  // Returns false if the current generation cannot cover the copies that rely on `state`.
+  bool ImportState(HostId receiver, const ReceiverState& state);
+
+  // A position is logged only by these, so that a copy that is released soon costs no record.
+  void LogPositions(HostId receiver);
+  void LogAllPositions();
+
+ private:
+  struct Entry {
+    // False until this host or a source of its copies has had contact with the receiver.
+    [[nodiscard]] bool IsBound() const {
+      return record.boot_id != 0 || record.state.directory_id != 0;
+    }
+
+    ContinuityRecord record;
+    LogSequence record_sequence = 0;
+    bool has_unlogged_position = false;
+    Time import_time = Time::min();
+  };
+
+  // Creates the entry, and compares it with the receiver's current incarnation.
+  Entry& UpdateEntry(HostId receiver);
+  void StartGeneration(HostId receiver, Entry& entry);
+  static void MergePosition(Entry& entry, const LogPosition& position);
+  void LogEntry(HostId receiver, Entry& entry);
+
+  NodeServices& services_;
+  const Peers& peers_;
+  LogWriter& log_;
+  absl::btree_map<HostId, Entry> entries_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,357 @@
+// No bytes are erased without a job's release, or evidence that their receiver has lost nothing.
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Host 0 receives, hosts 1 to 3 are its witnesses, and host 5 holds the copies.
+class OrphanTest : public QuorumTest {
+ protected:
+  void SetUp() override { StartWithOptions({}); }
+  // The first coflow gives the receiver a history.
+  void StartWithOptions(NodeOptions options) {
+    Start({.host_count = 6, .node = std::move(options)});
+    sender = 5;
+    ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+    cluster->RunFor(5s);
+    early_disks = TakeQuorumSnapshots();
+  }
+  Snapshots TakeQuorumSnapshots() {
+    Snapshots snapshots;
+    for (HostId host = 0; host <= 3; ++host)
+      snapshots[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+    return snapshots;
+  }
+  // The witnesses keep their directory ids, so the receiver catches up with what they had then.
+  void RollBackQuorum(const Snapshots& disks, RestoreKind kind = RestoreKind::kUndeclaredBlocks) {
+    for (const auto& [host, disk] : disks) {
+      GetHost(host).Kill();
+      GetHost(host).RestoreDisk(disk, host == 0 ? kind : RestoreKind::kUndeclaredBlocks);
+    }
+    StartHosts({0, 1, 2, 3});
+    cluster->RunFor(20s);
+  }
+  Coflow StoreFlows(size_t flow_count, uint64_t size) {
+    std::vector<ExpectedFlow> flows(flow_count, {0, 0, sender});
+    for (size_t index = 0; index < flow_count; ++index) flows[index].id = index;
+    Coflow coflow = Launch(0, {.timeout = 5s, .flows = flows}, size);
+    ExpectOnTime(coflow);
+    return coflow;
+  }
+  Coflow OrphanCopies(size_t flow_count = 1, uint64_t size = kFlowBytes) {
+    Coflow coflow = StoreFlows(flow_count, size);
+    RollBackQuorum(early_disks);
+    EXPECT_EQ(CountOrphans(sender), flow_count);
+    return coflow;
+  }
+  // The receiver returns to a disk with one of two flows, and its witnesses to earlier ones.
+  Coflow SuspendHolding(RestoreKind kind, uint64_t size) {
+    Coflow coflow = Create(0, {.timeout = 5s, .flows = {{0, 0, sender}, {1, 0, sender}}});
+    Snapshots disks = early_disks;
+    Open(coflow);
+    Send(coflow, coflow.flows[0], size);
+    cluster->RunFor(3s);
+    disks[0] = GetHost(0).GetFileSystem().TakeSnapshot();
+    EXPECT_EQ(GetError(Send(coflow, coflow.flows[1], size)), std::nullopt);
+    GetHost(0).StopClient();
+    cluster->RunFor(5s);
+    RollBackQuorum(disks, kind);
+    GetHost(0).StartClient();
+    return coflow;
+  }
+
+  uint64_t CountOrphans(HostId host) { return GetHost(host).GetMetrics().orphaned_flows; }
+  std::vector<OrphanReport> ListOrphans(HostId host) {
+    std::vector<OrphanReport> orphans;
+    for (std::optional<CopyId> after;; after = orphans.back().id) {
+      const auto page = GetHost(host).GetNode().ListOrphans(GetHost(host).GetLocalTime(), after);
+      if (page.empty()) return orphans;
+      EXPECT_LE(page.size(), kMaxOrphanPageSize);
+      orphans.insert(orphans.end(), page.begin(), page.end());
+    }
+  }
+  // Checks the gauges, and every byte of flows 0 to `flow_count` - 1.
+  void ExpectOrphans(HostId host, const Coflow& coflow, size_t flow_count, uint64_t size,
+                     OrphanCause cause) {
+    std::set<FlowId> flow_ids;
+    for (const OrphanReport& orphan : ListOrphans(host)) {
+      EXPECT_TRUE(flow_ids.insert(orphan.id.flow_id).second);
+      EXPECT_EQ(orphan.id.key, ComputeKey(coflow.spec));
+      EXPECT_EQ(orphan.cause, cause);
+      ASSERT_EQ(orphan.size, size);
+      const Result<PayloadRef> payload = GetHost(host).GetNode().GetOrphanPayload(orphan.id);
+      std::vector<std::byte> bytes(size);
+      ASSERT_TRUE(payload && (*payload)->Read(0, bytes));
+      EXPECT_EQ(ComputeChecksum(bytes), orphan.id.checksum);
+      EXPECT_TRUE(MakeContent(orphan.id.flow_id, size).MatchesBytes(0, bytes));
+    }
+    EXPECT_EQ(flow_ids.size(), flow_count);
+    EXPECT_EQ(CountOrphans(host), flow_count);
+    EXPECT_EQ(GetHost(host).GetMetrics().orphaned_bytes, flow_count * size);
+  }
+  bool PruneOrphans(HostId host, const Coflow& coflow) {
+    const bool has_pruned = GetHost(host).GetNode().PruneOrphans(GetHost(host).GetLocalTime(),
+                                                                 ComputeKey(coflow.spec), 0);
+    GetHost(host).Wake();
+    return has_pruned;
+  }
+  void ExpectNothingStored() {
+    const NodeMetrics metrics = cluster->SumMetrics();
+    EXPECT_EQ(metrics.orphaned_flows, 0U);
+    EXPECT_EQ(metrics.orphaned_bytes, 0U);
+    EXPECT_EQ(metrics.held_copies, 0U);
+    EXPECT_EQ(metrics.stored_bytes, 0U);
+  }
+
+  Snapshots early_disks;
+};
+
+TEST_F(OrphanTest, HolderKeepsTheCopyOfAReceiverThatHasLostItsManifest) {
+  for (const RestoreKind kind : {RestoreKind::kFiles, RestoreKind::kUndeclaredBlocks}) {
+    for (const bool restarts_holder : {false, true}) {
+      for (const uint64_t size : {1000, 3'000'000}) {
+        SCOPED_TRACE(testing::Message()
+                     << static_cast<int>(kind) << " " << restarts_holder << " " << size);
+        StartWithOptions({});
+        const Coflow coflow = StoreFlows(2, size);
+        if (restarts_holder) {
+          cluster->RunFor(5s);
+          GetHost(sender).LosePower();
+        }
+        RollBackQuorum(early_disks, kind);
+        StartHosts({sender});
+        cluster->RunFor(2h);
+        ExpectOrphans(sender, coflow, 2, size, OrphanCause::kUnknownToReceiver);
+      }
+    }
+  }
+}
+
+TEST_F(OrphanTest, HolderThatCrashesAtTheAcknowledgementNoticesAnotherDirectory) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  GetHost(sender).LosePower();
+  RollBackQuorum(early_disks, RestoreKind::kFiles);
+  StartHosts({sender});
+  cluster->RunFor(20s);
+  ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
+TEST_F(OrphanTest, RollbackIsNoticedAlthoughTheReceiverHasWrittenMoreAndRestarted) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  cluster->RunFor(5s);
+  GetHost(sender).Kill();
+  RollBackQuorum(early_disks);
+  const HostId holder = std::exchange(sender, 4);
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+  Restart(0);
+  StartHosts({holder});
+  cluster->RunFor(20s);
+  ExpectOrphans(holder, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
+TEST_F(OrphanTest, PartnerOfALostHolderKeepsTheMirroredCopy) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  GetHost(0).Kill();
+  for (HostId host = 1; host <= 3; ++host) GetHost(host).Kill();
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(4).GetMetrics().held_copies == 1; }, 60s));
+  cluster->RunFor(2s);
+  LoseHost(sender);
+  RollBackQuorum(early_disks);
+  ExpectOrphans(4, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
+TEST_F(OrphanTest, ForgottenReleaseLeavesNoOrphanAfterRestartsOfBothHosts) {
+  const Coflow coflow = StoreFlows(3, 1000);
+  cluster->RunFor(5s);
+  GetHost(sender).LosePower();
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  for (int count = 0; count < 10; ++count) {
+    cluster->RunFor(cluster->GetOptions().node.retry_period);
+    GetHost(0).LosePower();
+    StartHosts({0});
+  }
+  StartHosts({sender});
+  cluster->RunFor(20s);
+  ExpectNothingStored();
+}
+
+TEST_F(OrphanTest, CrashDuringACoflowLeavesNoOrphanAtAnyHost) {
+  for (const Duration downtime : {0s, 120s}) {
+    StartWithOptions({});
+    Coflow coflow = Create(0, {.timeout = 900ms, .flows = {{0, 0, sender}, {1, 0, 4}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], 500'000);
+    cluster->RunFor(800ms);
+    GetHost(0).Kill();
+    cluster->RunFor(downtime);
+    // The copy is mirrored during a long outage.
+    EXPECT_EQ(cluster->SumMetrics().held_copies, downtime > 0s ? 2U : 1U);
+    Restart(sender);
+    StartHosts({0});
+    EXPECT_FALSE(cluster->RunUntil([&] { return cluster->SumMetrics().orphaned_flows > 0; }, 120s));
+    ExpectNothingStored();
+  }
+}
+
+TEST_F(OrphanTest, RetentionContinuesAcrossRebootsAndThenEnds) {
+  StartWithOptions({.orphan_retention = 320s});
+  const Coflow coflow = OrphanCopies();
+  for (int count = 0; count < 4; ++count) {
+    cluster->RunFor(70s);
+    GetHost(sender).LosePower();
+    StartHosts({sender});
+    ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+  }
+  EXPECT_LT(ListOrphans(sender).at(0).time_left, 80s);
+  cluster->RunFor(80s);
+  ExpectNothingStored();
+}
+
+TEST_F(OrphanTest, ListingHasPagesAndPruneErasesEveryFlow) {
+  const Coflow coflow = OrphanCopies(3000, 100);
+  ExpectOrphans(sender, coflow, 3000, 100, OrphanCause::kUnknownToReceiver);
+  const CopyId id = ListOrphans(sender).at(0).id;
+  EXPECT_FALSE(PruneOrphans(4, coflow));
+  EXPECT_TRUE(PruneOrphans(sender, coflow));
+  EXPECT_FALSE(PruneOrphans(sender, coflow));
+  EXPECT_THAT(ListOrphans(sender), IsEmpty());
+  EXPECT_FALSE(GetHost(sender).GetNode().GetOrphanPayload(id));
+  cluster->RunFor(2s);
+  Restart(sender);
+  ExpectNothingStored();
+}
+
+TEST_F(OrphanTest, CopyOfARetainedCoflowCanBeNeitherExportedNorPruned) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  const auto request = MakeSendRequest(coflow.spec, 0, MakeContent(0, kFlowBytes), 0);
+  EXPECT_FALSE(GetHost(sender).GetNode().GetOrphanPayload(
+      {ComputeKey(coflow.spec), 0, 0, request.checksum}));
+  EXPECT_FALSE(PruneOrphans(sender, coflow));
+  EXPECT_FALSE(PruneOrphans(0, coflow));
+}
+
+TEST_F(OrphanTest, ReleaseByTheJobErasesTheOrphans) {
+  const Coflow coflow = OrphanCopies();
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  cluster->RunFor(10s);
+  ExpectNothingStored();
+}
+
+TEST_F(OrphanTest, CopyStopsBeingAnOrphanWhenItsManifestReturns) {
+  for (const bool has_receiver_bytes : {true, false}) {
+    StartWithOptions({.orphan_retention = 100s});
+    const Coflow coflow = StoreFlows(1, kFlowBytes);
+    cluster->RunFor(5s);
+    Snapshots disks = TakeQuorumSnapshots();
+    RollBackQuorum(early_disks);
+    ASSERT_EQ(CountOrphans(sender), 1U);
+    if (!has_receiver_bytes) disks[0] = early_disks[0];
+    RollBackQuorum(disks);
+    EXPECT_EQ(CountOrphans(sender), 0U);
+    cluster->RunFor(200s);
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
+TEST_F(OrphanTest, OrphansAreNotEvictedAndTheRefusalNamesTheRemedy) {
+  StartWithOptions({.storage_quota_bytes = 1'000'000, .user_quota_share = 1});
+  const Coflow coflow = OrphanCopies(1, 900'000);
+  const Coflow refused = Launch(0, {.timeout = 900ms, .flows = {{0, 0, sender}}}, 200'000);
+  ASSERT_EQ(GetError(refused.sends[0]), ErrorCode::kResourceExhausted);
+  EXPECT_THAT(refused.sends[0]->GetLast<Error>()->message, HasSubstr("coflow orphans prune"));
+  ExpectOrphans(sender, coflow, 1, 900'000, OrphanCause::kUnknownToReceiver);
+  ASSERT_TRUE(PruneOrphans(sender, coflow));
+  cluster->RunFor(1s);
+  StoreFlows(1, 200'000);
+}
+
+TEST_F(OrphanTest, DrainWaitsUntilTheOrphansArePruned) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  GetHost(sender).Pause();
+  GetHost(sender).SetDraining(true);
+  RollBackQuorum(early_disks);
+  GetHost(sender).Resume();
+  const auto has_drained = [&] { return CountDrainWork(GetHost(sender).GetMetrics()) == 0; };
+  EXPECT_FALSE(cluster->RunUntil(has_drained, 60s));
+  ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+  ASSERT_TRUE(PruneOrphans(sender, coflow));
+  EXPECT_TRUE(cluster->RunUntil(has_drained, 60s));
+}
+
+TEST_F(OrphanTest, CopiesOfARemovedReceiverAreOrphansUntilItReturns) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  RemoveHosts({0});
+  cluster->RunFor(30s);
+  ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kReceiverRemoved);
+  cluster->SetMembers({0}, true);
+  cluster->RunFor(10s);
+  EXPECT_EQ(cluster->SumMetrics().orphaned_flows, 0U);
+  StartHosts({0});
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(OrphanTest, DrainHandsOverTheCopiesOfARemovedReceiver) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  RemoveHosts({0});
+  GetHost(sender).SetDraining(true);
+  ASSERT_TRUE(
+      cluster->RunUntil([&] { return CountDrainWork(GetHost(sender).GetMetrics()) == 0; }, 60s));
+  RemoveHosts({sender});
+  cluster->RunFor(2h);
+  EXPECT_GE(cluster->SumMetrics().orphaned_flows, 2U);
+}
+
+TEST_F(OrphanTest, RestoredReceiverKeepsTheFlowsOfASuspendedHolding) {
+  for (const uint64_t size : {1000, 3'000'000}) {
+    StartWithOptions({});
+    const Coflow coflow = SuspendHolding(RestoreKind::kFiles, size);
+    for (int count = 0; count < 2; ++count) {
+      cluster->RunFor(2h);
+      ExpectOrphans(0, coflow, 1, size, OrphanCause::kNoManifest);
+      EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, size);
+      Restart(0);
+    }
+    cluster->RunFor(10s);
+    ExpectOrphans(sender, coflow, 2, size, OrphanCause::kUnknownToReceiver);
+    EXPECT_THAT(ReadVerified(coflow, 0, size), IsEmpty());
+    ASSERT_TRUE(PruneOrphans(0, coflow));
+    cluster->RunFor(10s);
+    EXPECT_EQ(CountOrphans(0) + GetHost(0).GetMetrics().stored_bytes, 0U);
+    // That is no release by a job.
+    EXPECT_EQ(CountOrphans(sender), 2U);
+  }
+}
+
+TEST_F(OrphanTest, SuspendedHoldingEndsWithTheRetentionOrTheRelease) {
+  for (const bool releases : {false, true}) {
+    StartWithOptions({.orphan_retention = 300s});
+    const Coflow coflow = SuspendHolding(RestoreKind::kFiles, 1000);
+    cluster->RunFor(200s);
+    ASSERT_EQ(CountOrphans(0), 1U);
+    if (releases) {
+      ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+    }
+    cluster->RunFor(releases ? 10s : 110s);
+    ExpectNothingStored();
+  }
+}
+
+TEST_F(OrphanTest, BackupFromBeforeAReleaseLeavesNoOrphan) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  cluster->RunFor(5s);
+  const MemoryFileSystem::Snapshot backup = GetHost(0).GetFileSystem().TakeSnapshot();
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  cluster->RunFor(3 * cluster->GetOptions().node.retry_period);
+  GetHost(0).Kill();
+  GetHost(0).RestoreDisk(backup, RestoreKind::kFiles);
+  StartHosts({0});
+  cluster->RunFor(120s);
+  ExpectNothingStored();
+}
+
+}  // namespace
+}  // namespace coflow
