@@ -68,9 +68,10 @@ void LegacyCopyCollector::WriteManifests() {
       manifest.AddFlow({entry.attempt, {}, entry.holder, FlowState::kMissing});
     while (!manifest.WriteParts(/*includes_last_part=*/true)) {
     }
-    facts_.WriteFact({key, FactKind::kReceiver, 0},
-                     ReceiverFact{collection.spec, collection.outcome, collection.digest,
-                                  /*is_sealed=*/true});
+    ReceiverFact fact{collection.spec, collection.outcome, collection.digest, /*is_sealed=*/true};
+    // The record of an earlier conversion can be among the lost facts.
+    if (inventory_.GetRecoveryMarker().IsSet()) fact.quarantine = Quarantine::kRecovered;
+    facts_.WriteFact({key, FactKind::kReceiver, 0}, fact);
     keys.push_back(key);
   }
   if (keys.empty()) return;

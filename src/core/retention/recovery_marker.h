@@ -13,6 +13,7 @@ class RecoveryMarker {
   // Call once the facts have every committed change. `is_recovering`: they were just inherited.
   void Load(bool is_recovering);
   void Clear();
+  [[nodiscard]] bool IsSet() const { return start_time_.has_value(); }
   // Whether a recovery can have lost facts about a coflow with this `deadline` on this host's
   // clock.
   [[nodiscard]] bool MayHaveLostFacts(const CoflowSpec& spec, Time deadline) const;

@@ -166,7 +166,7 @@ void StoredCoflows::ReplayLog() {
 
 void StoredCoflows::HandleMerge(bool is_first) {
   migration_.WriteFacts(is_first);
-  inventory_.GetRecoveryMarker().Load(/*is_recovering=*/false);
+  inventory_.GetRecoveryMarker().Load(facts_.IsRecoveringHistory());
 }
 
 void StoredCoflows::HandleCaughtUp() {
