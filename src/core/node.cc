@@ -228,6 +228,10 @@ HistoryStatus Node::GetHistoryStatus() const {
   return impl_->stored ? impl_->stored->GetHistoryStatus() : HistoryStatus{};
 }
 
+std::optional<Error> Node::GetDrainError() const {
+  return impl_->stored ? impl_->stored->GetDrainError() : std::nullopt;
+}
+
 void Node::RefuseNewCalls() { impl_->gathers.SetDraining(true); }
 
 bool Node::HasUnfinishedCalls() { return impl_->gathers.HasUnfinishedCalls(); }

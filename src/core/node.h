@@ -50,6 +50,8 @@ class Node {
   // While draining, Open fails with kUnavailable, and new inbound coflows and calls are refused.
   // The node still leads gathers, which leave nothing behind on it.
   void SetDraining(bool is_draining);
+  // Set while the drain cannot end, because a witness set would keep fewer than two directories.
+  [[nodiscard]] std::optional<Error> GetDrainError() const;
   // Sends a Ping to each host that shares flows or facts with this one. Until it responds, they
   // count in the gauges unrepaired_flows and lagging_witnesses, which otherwise show a loss only
   // when a heartbeat is overdue.

@@ -140,11 +140,17 @@ struct ReplicaRecord {
   Ballot ballot;
   WitnessSet witnesses;
   FactVersion watermark;
+  uint64_t directory_salt = 0;  // See FactTable::GetDirectoryId.
+  bool has_conflict = false;  // The owner has seen another history, which this one may not ignore.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner, number, ballot, witnesses, watermark);
-    witnesses.lineage.SerializeIfSet(codec);
+    if (!Codec::kIsDecoder && !witnesses.HasExtensions() && directory_salt == 0 && !has_conflict)
+      return;
+    SerializeTrailingFields(codec, witnesses.superseded);
+    witnesses.SerializeDirectories(codec);
+    SerializeTrailingFields(codec, directory_salt, has_conflict);
   }
 };
 

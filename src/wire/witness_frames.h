@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "base/options.h"
 #include "base/spec.h"
 
 namespace coflow {
@@ -65,7 +66,7 @@ struct FactVersion {
 // order.
 using HistoryId = uint32_t;
 inline constexpr int kHistoryIdShift = 32;
-inline constexpr size_t kMaxMergedHistoryCount = 8;
+inline constexpr size_t kMaxSupersededHistoryCount = 8;
 
 constexpr HistoryId GetHistoryId(uint64_t epoch) {
   return static_cast<HistoryId>(epoch >> kHistoryIdShift);
@@ -87,10 +88,25 @@ struct Fact {
   }
 };
 
+struct HostDirectory {
+  HostId host = kUnknownHost;
+  DirectoryId directory_id = 0;
+
+  bool operator==(const HostDirectory&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(host, Fixed64{directory_id});
+  }
+};
+
 // The hosts that vote on an owner's witness set. The witnesses also keep its facts.
 struct Voters {
   std::vector<HostId> witnesses;
   std::vector<HostId> spares;
+  // Of the owner and of those hosts; see FactTable::GetDirectoryId. Release 0.6.0 records none, and
+  // reports none of its own. A message has these in its trailing fields.
+  std::vector<HostDirectory> directories;
 
   bool operator==(const Voters&) const = default;
 
@@ -101,28 +117,19 @@ struct Voters {
   }
 };
 
-// How a history relates to the others of its owner. A message with a WitnessSet ends with this.
-struct Lineage {
-  // Hosts were silent when the first set was created, and one of them may know an earlier history.
-  bool is_provisional = false;
-  // This history has committed their facts, so their replicas are obsolete.
-  std::vector<HistoryId> merged_histories;
-  // The owner's disk has their facts, and is to commit them. Only the owner stores this.
-  std::vector<HistoryId> merging_histories;
+// The histories that `coflow recover` has replaced with this one, so that their replicas are
+// obsolete. Release 0.6.0 lists those that it has merged.
+struct SupersededHistories {
+  std::vector<HistoryId> ids;
 
-  bool operator==(const Lineage&) const = default;
+  bool operator==(const SupersededHistories&) const = default;
 
-  // Most sets have the default value, which takes no bytes.
-  template <typename Codec>
-  void SerializeIfSet(Codec& codec) {
-    if (Codec::kIsDecoder || *this != Lineage{}) SerializeTrailingFields(codec, *this);
-  }
   template <typename Codec>
   void Serialize(Codec& codec) {
-    SerializeFlags(codec, is_provisional);
-    codec(merged_histories, merging_histories);
-    codec.Require(merged_histories.size() <= kMaxMergedHistoryCount &&
-                  merging_histories.size() <= kMaxMergedHistoryCount);
+    uint64_t reserved_flags = 0;
+    std::vector<HistoryId> reserved_ids;
+    codec(reserved_flags, ids, reserved_ids);
+    codec.Require(ids.size() <= kMaxSupersededHistoryCount);
   }
 };
 
@@ -134,13 +141,27 @@ struct WitnessSet {
   // The owner had erased every fact up to this version. The spares keep this watermark too, so it
   // survives the loss of all witnesses at once.
   FactVersion erased_version;
-  Lineage lineage;
+  SupersededHistories superseded;  // A message has this in its trailing fields.
 
+  [[nodiscard]] bool Exists() const { return version != FactVersion{}; }
   [[nodiscard]] HistoryId GetHistory() const { return GetHistoryId(version.epoch); }
+  [[nodiscard]] bool HasDirectories() const {
+    return !current.directories.empty() || (next && !next->directories.empty());
+  }
+  // Whether the set has any of the trailing fields.
+  [[nodiscard]] bool HasExtensions() const { return HasDirectories() || !superseded.ids.empty(); }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(version, current, next, erased_version);
+  }
+  template <typename Codec>
+  void SerializeDirectories(Codec& codec) {
+    for (Voters* voters : {&current, next ? &*next : nullptr}) {
+      if (voters == nullptr) continue;
+      SerializeTrailingFields(codec, voters->directories);
+      codec.Require(voters->directories.size() <= 1 + kWitnessCount + kSpareCount);
+    }
   }
 };
 
@@ -167,15 +188,17 @@ struct WitnessOpenFrame {
   Ballot ballot;
   WitnessSet witnesses;
   bool needs_session = false;
-  // The host is draining and no other can replace it, but two other hosts have the facts, or no
-  // job's flows depend on them.
-  bool may_leave = false;
+  bool reserved_flag = false;  // Only earlier releases use the reserved fields.
+  // The host is draining, but without it the set would have fewer than two directories.
+  bool is_irreplaceable = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner, Fixed64{request_id}, ballot, witnesses);
-    SerializeFlags(codec, needs_session, may_leave);
-    witnesses.lineage.SerializeIfSet(codec);
+    SerializeFlags(codec, needs_session, reserved_flag, is_irreplaceable);
+    if (!Codec::kIsDecoder && !witnesses.HasExtensions()) return;
+    SerializeTrailingFields(codec, witnesses.superseded);
+    witnesses.SerializeDirectories(codec);
   }
 };
 
@@ -184,51 +207,50 @@ struct WitnessStateFrame {
   uint64_t request_id = 0;
   bool has_store = false;  // A host without one cannot vote.
   bool is_draining = false;
-  // A coordinator has compared this replica with its own since the witness started, so the
-  // witness's disk is not an old one.
-  bool is_verified = false;
   bool has_other_coordinator = false;  // Another host has coordinated these facts recently.
   Ballot ballot;
   WitnessSet witnesses;
   FactVersion watermark;  // See FactTable::GetWatermark.
   uint64_t session = 0;   // 0 if the request started none.
   ClockTime clock;
-  // These two are for an owner that searches for its set, from a host that has none.
-  // The owner was added while this host ran, and has not searched here before.
-  bool is_owner_new = false;
-  std::vector<HostId> known_owners;  // Some of the hosts whose sets this host stores.
-  bool has_had_facts = false;        // In the history of `witnesses`.
+  bool has_had_facts = false;  // In the history of `witnesses`.
   // This host's removed_host_ids has listed the owner for copy_retention, and no receiver lacks a
   // success of this replica.
   bool may_erase_facts = false;
   // The highest epoch of a fact of this replica, if that is above the watermark's; otherwise 0.
   uint64_t fact_epoch = 0;
-  // Only for a session of history 0: Store::SampleRepairSpace. See LegacyFactRewriter.
-  std::optional<uint64_t> free_bytes;
+  DirectoryId directory_id = 0;  // See FactTable::GetDirectoryId.
+  bool is_leaving = false;       // The drain waits for nothing but its removal from the sets.
+  std::array<bool, 2> reserved_flags{};
+  std::vector<HostId> reserved_hosts;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    SerializeFlags(codec, has_store, is_draining, is_verified, has_other_coordinator, is_owner_new,
-                   has_had_facts, may_erase_facts);
+    SerializeFlags(codec, has_store, is_draining, reserved_flags[0], has_other_coordinator,
+                   reserved_flags[1], has_had_facts, may_erase_facts, is_leaving);
     codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock,
-          known_owners);
-    if (!Codec::kIsDecoder && fact_epoch == 0 && !free_bytes)
-      return witnesses.lineage.SerializeIfSet(codec);
-    SerializeTrailingFields(codec, witnesses.lineage);
+          reserved_hosts);
+    std::optional<uint64_t> reserved_count;
+    SerializeTrailingFields(codec, witnesses.superseded);
     SerializeTrailingFields(codec, fact_epoch);
-    if (Codec::kIsDecoder || free_bytes) SerializeTrailingFields(codec, free_bytes);
+    SerializeTrailingFields(codec, reserved_count);
+    SerializeTrailingFields(codec, Fixed64{directory_id});
+    witnesses.SerializeDirectories(codec);
   }
 };
 
 // Witness to coordinator: requests a WitnessOpenFrame.
 struct WitnessNoticeFrame {
   HostId owner = kUnknownHost;
-  bool is_draining = false;  // Set only by a witness that cannot write, and so sends no state.
+  // As in WitnessStateFrame. Set only by a witness that cannot write, and so sends no state.
+  bool is_draining = false;
+  bool is_leaving = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner);
     SerializeTrailingFields(codec, is_draining);
+    SerializeTrailingFields(codec, is_leaving);
   }
 };
 

@@ -83,7 +83,8 @@ std::vector<std::byte> EncodeSampleOf050() {
     frame.has_failed_disk = frame.has_other_address = false;
   if constexpr (std::is_same_v<Message, StatusFrame>) frame.is_deadline_lost = false;
   if constexpr (std::is_same_v<Message, WitnessStateFrame>)
-    frame.has_had_facts = frame.may_erase_facts = false;
+    frame.has_had_facts = frame.may_erase_facts = frame.is_leaving = false;
+  if constexpr (std::is_same_v<Message, WitnessOpenFrame>) frame.is_irreplaceable = false;
   std::vector<std::byte> bytes;
   EncodeFrame(bytes, frame);
   return bytes;

@@ -30,14 +30,7 @@ TEST_F(DrainedWitnessTest, DrainWaitsUntilTheOtherWitnessHasEveryCommit) {
     cluster->RunFor(5s);
     GetHost(1).Kill();
     ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
-    bool may_leave = false;
-    DropFrames<WitnessOpenFrame>(INT_MAX, [&](const WitnessOpenFrame& frame) {
-      may_leave |= frame.owner == 0 && frame.may_leave;
-      return false;
-    });
     EXPECT_FALSE(DrainHost(2));
-    EXPECT_FALSE(may_leave);
-    cluster->GetFabric().SetFilter(nullptr);
     StartHosts({1});
     EXPECT_TRUE(DrainHost(2));
     ExpectReleaseAfterDiskLoss(released);

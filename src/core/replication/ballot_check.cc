@@ -21,6 +21,9 @@ void BallotCheck::StartCheck(std::function<void()> on_confirmed) {
 void BallotCheck::HandleResponse(HostId peer, const WitnessStateFrame& frame) {
   const auto check = std::ranges::find(checks_, frame.request_id, &Check::request_id);
   if (check == checks_.end() || frame.ballot != check->ballot) return;
+  // A restored directory can have the ballot too.
+  const WitnessLink* link = group_.FindLink(peer);
+  if (link == nullptr || link->directory_id != frame.directory_id) return;
   check->confirming_hosts.push_back(peer);
   FinishIfConfirmed(check);
 }

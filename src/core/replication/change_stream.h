@@ -33,12 +33,6 @@ class ChangeStream {
     return std::ranges::any_of(changes_,
                                [](const FactChange& change) { return change.value != nullptr; });
   }
-  // Whether the queue has a change whose FactChange::sequence is from 1 to `max_sequence`.
-  [[nodiscard]] bool HasUnsyncedChange(uint64_t max_sequence) const {
-    return std::ranges::any_of(changes_, [&](const FactChange& change) {
-      return change.sequence != 0 && change.sequence <= max_sequence;
-    });
-  }
   [[nodiscard]] size_t GetQueueLength() const { return changes_.size(); }
 
  private:

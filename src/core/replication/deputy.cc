@@ -17,10 +17,8 @@ bool HasLeftWithoutFlows(const Membership& membership, HostId owner, const FactT
 
 Deputy::Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
                HostId owner, FactTable& table, std::function<void()> on_resigned)
-    : options_(services.options),
-      store_(log.GetStore()),
+    : store_(log.GetStore()),
       host_(services.options.host),
-      owner_(owner),
       table_(table),
       on_resigned_(std::move(on_resigned)),
       group_(services, transmitter, peers, log, owner, table, *this) {
@@ -44,6 +42,7 @@ void Deputy::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& dif
   // Until this host has stored the ballot, its replica belongs to another coordinator's session.
   if (table_.GetBallot() != group_.GetBallot()) return link.Open(link.needs_session);
   if (link.host == host_) return;
+  if (is_caught_up_ && !group_.IsNamedWitness(link)) return SendValues(link, differences);
   std::vector<FactChange> adopted;
   std::vector<FactChange> outdated;
   for (const FactChange& fact : differences) {

@@ -20,7 +20,7 @@ class Deputy final : private WitnessGroup::Delegate {
 
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
   [[nodiscard]] const WitnessGroup& GetWitnessGroup() const { return group_; }
-  [[nodiscard]] bool IsCaughtUp() const override { return is_caught_up_; }
+  [[nodiscard]] bool HasCompleteTable() const override { return is_caught_up_; }
 
  private:
   void HandleSession(WitnessLink& /*link*/) override {}
@@ -28,9 +28,6 @@ class Deputy final : private WitnessGroup::Delegate {
   void HandleProgress() override;
   void HandleResignation() override { on_resigned_(); }
   void HandleElection() override { is_caught_up_ = false; }
-  [[nodiscard]] bool IsOwnerWithoutFlows() const override {
-    return HasLeftWithoutFlows(*options_.membership, owner_, table_);
-  }
   [[nodiscard]] FactVersion GetCompleteVersion() const override {
     return is_caught_up_ ? table_.GetWatermark() : FactVersion{};
   }
@@ -38,10 +35,8 @@ class Deputy final : private WitnessGroup::Delegate {
   void EraseSliceIfAgreed();
   void SendValues(WitnessLink& link, std::vector<FactChange> changes);
 
-  const NodeOptions& options_;
   const Store& store_;
   HostId host_;
-  HostId owner_;
   FactTable& table_;
   std::function<void()> on_resigned_;
   WitnessGroup group_;

@@ -19,8 +19,7 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
       table_(services, log, services.options.host),
       group_(services, transmitter, peers, log, services.options.host, table_, *this),
       ballot_check_(services, transmitter, group_),
-      legacy_rewriter_(services, log.GetStore(), table_, group_,
-                       std::bind_front(&FactLog::RewriteFacts, this)),
+      commands_(table_, group_, *this),
       commit_latency_(log.GetSyncLatency() + services.options.initial_rtt),
       progress_timer_(services.timers,
                       [this] {
@@ -30,50 +29,52 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
                       }),
       hedge_timer_(services.timers, [this] { HedgeCommit(); }) {}
 
-void FactLog::Start() {
-  group_.Start();
-  if (group_.GetWitnessSet().version != FactVersion{}) ClaimForeignFacts();
-}
-
-void FactLog::InitializeHistory(InitializationCallback callback) {
-  log_.WaitUntilDurable(0s, [callback = std::move(callback)] {
-    callback(MakeError(ErrorCode::kUnavailable, "init is not implemented"));
-  });
-}
-
-void FactLog::RecoverHistory(bool /*assume_current*/, RecoveryCallback callback) {
-  log_.WaitUntilDurable(0s, [callback = std::move(callback)] {
-    callback(MakeError(ErrorCode::kUnavailable, "recover is not implemented"));
-  });
+void FactLog::HandleMembership() {
+  group_.HandleMembership();
+  commands_.HandleMembership();
 }
 
 HistoryStatus FactLog::GetHistoryStatus() const {
-  if (auto error = GetFencingError()) return {HistoryState::kFenced, {}, std::move(error->message)};
-  return {IsCaughtUp() ? HistoryState::kReady : HistoryState::kStarting};
-}
-
-void FactLog::HandleHistoryChange() {
-  SetState(state_, CatchUpState::kMerging);
-  has_reported_epoch_ = false;
-  differing_ids_.clear();
-  rewrites_.clear();
-  uncommitted_changes_.clear();
-  ClaimForeignFacts();
-}
-
-void FactLog::ClaimForeignFacts() {
-  std::vector<FactChange> facts;
-  for (const auto& [id, entry] : table_.GetFacts()) {
-    if (GetHistoryId(entry.version.epoch) == group_.GetWitnessSet().GetHistory()) continue;
-    claims_.emplace(id.key, id.kind);
-    facts.push_back({id, entry.version, entry.value});
+  HistoryStatus status = group_.Diagnose();
+  if (status.state >= HistoryState::kConflicting ||
+      (status.state > HistoryState::kStarting &&
+       services_.now - services_.options.outcome_timeout >= group_.GetStallTime())) {
+    return status;
   }
-  if (facts.empty()) return;
-  SortChanges(facts);
-  deferred_calls_.emplace(deferred_calls_.begin(), [this, facts = std::move(facts)] {
-    for (const FactChange& fact : facts) ApplyChange(fact.id, fact.value);
-    barrier_sequence_ = last_sequence_;
-  });
+  if (IsCaughtUp()) return {};
+  return {
+      HistoryState::kStarting, {}, fmt::format("host {} is catching up", services_.options.host)};
+}
+
+// The catch-up ends with the history's first durable watermark.
+bool FactLog::IsRecoveringHistory() const {
+  return IsFirstRecoveredSet(group_.GetWitnessSet()) && !IsCaughtUp() && !assume_current_ &&
+         table_.GetWatermark() == FactVersion{};
+}
+
+// The facts keep their versions, by which FinishMerge recognizes them even after a crash. No set
+// names the table while it changes.
+void FactLog::InheritFacts(const ReplicaContent& content, bool assume_current) {
+  assume_current_ = assume_current;
+  table_.RenewDirectoryId();
+  std::vector<FactChange> changes;
+  for (const auto& [id, fact] : content.facts) changes.push_back(fact);
+  for (const auto& [id, entry] : table_.GetFacts()) {
+    if (!content.facts.contains(id)) changes.push_back({.id = id});
+  }
+  SortChanges(changes);
+  for (const FactChange& change : changes) {
+    if (!IsClaimed(change.id)) table_.ApplyChange(change.id, change.version, change.value);
+  }
+}
+
+void FactLog::HandleRecoveredHistory() {
+  if (HasMerged()) AddRewrites({}, /*are_inherited=*/false);
+  HandleProgress();
+}
+
+bool FactLog::IsOfOtherHistory(FactVersion version) const {
+  return GetHistoryId(version.epoch) != group_.GetWitnessSet().GetHistory();
 }
 
 void FactLog::ClaimFacts(CoflowKey key, FactKind kind) {
@@ -88,8 +89,7 @@ FactVersion FactLog::GetCompleteVersion() const {
 }
 
 void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
-  if (has_merged_) ClaimFacts(id.key, id.kind);
-  COFLOW_CHECK(state_ != CatchUpState::kMerging || claims_.contains({id.key, id.kind}));
+  COFLOW_CHECK(state_ != CatchUpState::kMerging || IsClaimed(id));
   COFLOW_CHECK(!value || value->GetSize() <= kMaxFactBytes);
   if (group_.GetEpoch() == 0 || !deferred_calls_.empty()) {
     deferred_calls_.emplace_back([this, id, value] { ApplyChange(id, value); });
@@ -126,7 +126,7 @@ void FactLog::EraseFacts(CoflowKey key, FactKind kind) {
     const auto fact = facts.find({key, kind, 0});
     const Store& store = log_.GetStore();
     if (fact != facts.end() && fact->second.log_sequence <= store.GetDurableSequence() &&
-        !store.GetWriteError()) {
+        !store.GetWriteError() && !IsOfOtherHistory(fact->second.version)) {
       table_.StoreWatermark(fact->second.version);
     }
     ApplyChange(id, nullptr);
@@ -164,9 +164,7 @@ void FactLog::ConfirmCurrent(std::function<void()> callback) {
   if (!IsCaughtUp()) return;
   // An idle owner notices a later ballot or a lost witness only when it writes.
   if (uncommitted_changes_.empty()) ApplyChange(kEndFactId, nullptr);
-  ballot_check_.StartCheck([this, callback = std::move(callback)] {
-    if (!group_.HasPendingFirstVote()) callback();
-  });
+  ballot_check_.StartCheck(std::move(callback));
 }
 
 std::optional<CoflowKey> FactLog::TakeNextKey(std::optional<CoflowKey>& cursor) const {
@@ -212,9 +210,7 @@ void FactLog::RequestWitnessSyncs(Duration sync_delay) {
   if (awaited_sequence_ <= committed_sequence_) commit_time_ = services_.now;
   awaited_sequence_ = last_sequence_;
   const std::vector<HostId>& witnesses = group_.GetWitnesses();
-  const bool can_defer =
-      witnesses.size() > 1 && group_.HasAllSessions() &&
-      std::ranges::none_of(witnesses, [&](HostId host) { return group_.IsExcludedByDrain(host); });
+  const bool can_defer = witnesses.size() > 1 && group_.HasAllSessions();
   if (can_defer && std::ranges::count(witnesses, deferred_witness_) == 0) {
     deferred_witness_ = witnesses.back();
   }
@@ -243,10 +239,7 @@ void FactLog::AdvanceCommit() {
   for (const auto& call : std::exchange(deferred_calls_, {})) call();
   if (!std::exchange(has_reported_epoch_, true)) callbacks_.on_first_epoch();
 
-  if (const uint64_t sequence = group_.GetQuorumSequence(last_sequence_);
-      sequence >= barrier_sequence_) {
-    committed_sequence_ = std::max(committed_sequence_, sequence);
-  }
+  committed_sequence_ = std::max(committed_sequence_, group_.GetQuorumSequence(last_sequence_));
   while (!uncommitted_changes_.empty() &&
          uncommitted_changes_.front().sequence <= committed_sequence_) {
     uncommitted_changes_.pop_front();
@@ -298,7 +291,7 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
       continue;
     }
     differing_ids_.insert(change.id);
-    if (claims_.contains({change.id.key, change.id.kind})) continue;
+    if (IsClaimed(change.id)) continue;
     if (table_.MergeFact(change, GetErasedVersion(change.id, link), watermark))
       last_merged_id = std::max(last_merged_id.value_or(change.id), change.id);
   }
@@ -315,7 +308,7 @@ FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& sourc
   for (const WitnessLink& link : group_.GetLinks()) {
     const auto unmerged = link.differences.find(id);
     const bool has_fact = unmerged != link.differences.end() && unmerged->second.value;
-    if (&link != &source && link.scan_cursor > id && !has_fact)
+    if (&link != &source && link.scan_cursor > id && !has_fact && group_.IsNamedWitness(link))
       version = std::max(version, link.response.watermark);
   }
   return version;
@@ -328,50 +321,60 @@ void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
   has_history_ = true;
   std::vector<FactId> ids;
   for (const auto& [id, entry] : table_.GetFacts()) {
-    if (entry.version <= erased_version && !claims_.contains({id.key, id.kind})) ids.push_back(id);
+    if (entry.version <= erased_version && !IsClaimed(id)) ids.push_back(id);
   }
   for (const FactId& id : ids) table_.ApplyChange(id, {}, nullptr);
   differing_ids_.insert(ids.begin(), ids.end());
 }
 
-bool FactLog::RewriteFacts(const std::vector<FactId>& ids, std::function<void()> on_committed) {
-  if (!IsCaughtUp() || GetWriteError()) return false;
-  for (const FactId& id : ids) ApplyChange(id, table_.GetCurrentValue(id).value);
-  WaitUntilCommitted(0s, std::move(on_committed));
-  return true;
+void FactLog::AddRewrites(absl::btree_set<FactId> ids, bool are_inherited) {
+  for (const auto& [id, entry] : table_.GetFacts()) {
+    if (IsOfOtherHistory(entry.version)) ids.insert(id);
+  }
+  std::vector<FactChange> facts;
+  for (const FactId& id : ids) facts.push_back(table_.GetCurrentValue(id));
+  SortChanges(facts);
+  for (const FactChange& fact : facts) {
+    rewrites_.push_back({fact.id, are_inherited && fact.value && IsOfOtherHistory(fact.version) &&
+                                      !IsClaimed(fact.id)});
+  }
+}
+
+void FactLog::RewriteSlice() {
+  for (size_t count = 0; count < kSliceSize / 4 && !rewrites_.empty(); ++count) {
+    const Rewrite rewrite = rewrites_.front();
+    rewrites_.pop_front();
+    const FactChange fact = table_.GetCurrentValue(rewrite.id);
+    // A running coflow may have written the fact since.
+    const bool is_inherited = rewrite.is_inherited && fact.value && IsOfOtherHistory(fact.version);
+    ApplyChange(fact.id,
+                is_inherited ? callbacks_.inherit_fact(fact, assume_current_) : fact.value);
+  }
+  rewrites_.empty() ? group_.ScheduleUpdate() : progress_timer_.Set(services_.now + kSliceInterval);
+}
+
+void FactLog::FinishMerge() {
+  const WitnessSet& set = group_.GetWitnessSet();
+  EraseObsoleteFacts(set.erased_version);
+  has_history_ |= IsFirstRecoveredSet(set);
+  SetState(state_, CatchUpState::kRewriting);
+  group_.StartFencing();
+  merged_sequence_ = last_sequence_;
+  AddRewrites(std::exchange(differing_ids_, {}), /*are_inherited=*/true);
+  claims_.clear();
 }
 
 void FactLog::AdvanceCatchUp() {
-  if (group_.GetEpoch() == 0) return;
   if (state_ == CatchUpState::kMerging) {
     if (!group_.HasReadQuorum()) return;
-    EraseObsoleteFacts(group_.GetWitnessSet().erased_version);
+    FinishMerge();
   }
-  if (group_.HasOtherHistory()) return group_.JoinOtherHistory();
-  if (IsCaughtUp()) return;
-  if (state_ == CatchUpState::kMerging) {
-    SetState(state_, CatchUpState::kRewriting);
-    group_.FinishMerge();
-    empty_witnesses_ = group_.ListEmptyWitnesses();
-    claims_.clear();
-    has_merged_ = true;
-    merged_sequence_ = last_sequence_;
-    for (const FactId& id : legacy_rewriter_.StartRewrite()) differing_ids_.insert(id);
-    for (const FactId& id : std::exchange(differing_ids_, {}))
-      rewrites_.push_back(table_.GetCurrentValue(id));
-    SortChanges(rewrites_);
-    std::ranges::reverse(rewrites_);
-  }
+  if (!rewrites_.empty()) RewriteSlice();
+  if (IsCaughtUp() || !rewrites_.empty()) return;
   if (state_ == CatchUpState::kRewriting) {
-    for (size_t count = 0; count < kSliceSize / 4 && !rewrites_.empty(); ++count) {
-      const FactId id = rewrites_.back().id;
-      rewrites_.pop_back();
-      ApplyChange(id, table_.GetCurrentValue(id).value);
-    }
-    if (!rewrites_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
     SetState(state_, CatchUpState::kCommitting);
     callbacks_.on_merged(/*is_first=*/!has_history_ && table_.GetWatermark() == FactVersion{});
-    if (last_sequence_ > merged_sequence_ || barrier_sequence_ > committed_sequence_) {
+    if (last_sequence_ > merged_sequence_) {
       rewritten_sequence_ = last_sequence_;
       rewritten_log_sequence_ = log_.GetStore().GetAppendedSequence();
       WaitUntilCommitted(0s, [] {});
@@ -379,7 +382,7 @@ void FactLog::AdvanceCatchUp() {
   }
   // As for the epoch, a full disk must not keep jobs from reading and releasing their flows.
   const Store& store = log_.GetStore();
-  if (committed_sequence_ < rewritten_sequence_ ||
+  if ((committed_sequence_ < rewritten_sequence_ && !group_.IsDecided(rewritten_sequence_)) ||
       (store.GetDurableSequence() < rewritten_log_sequence_ && !store.GetWriteError())) {
     return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
   }
@@ -407,13 +410,6 @@ void FactLog::AdvanceCatchUp() {
   callbacks_.on_caught_up();
 }
 
-bool FactLog::MayHaveLostCommits(const std::vector<HostId>& unfilled_witnesses) const {
-  const auto was_filled = [&](HostId host) {
-    return std::ranges::count(unfilled_witnesses, host) == 0;
-  };
-  return std::ranges::count_if(empty_witnesses_, was_filled) >= 2;
-}
-
 bool FactLog::IsBacklogged() const {
   constexpr uint64_t kMaxAwaitedChangeCount = 128;
   return awaited_sequence_ > committed_sequence_ + kMaxAwaitedChangeCount &&
@@ -422,11 +418,7 @@ bool FactLog::IsBacklogged() const {
 
 std::optional<Error> FactLog::GetFencingError() const {
   if (group_.GetState() != CoordinatorState::kResigned) return std::nullopt;
-  return MakeError(ErrorCode::kUnavailable,
-                   "another daemon has run as host {}, and this one lacks its coflows; restart "
-                   "this daemon, or stop it if the other still runs",
-                   services_.options.host)
-      .value();
+  return Error{ErrorCode::kUnavailable, group_.Diagnose().message};
 }
 
 std::optional<Error> FactLog::GetWriteError() const {
@@ -437,30 +429,31 @@ std::optional<Error> FactLog::GetWriteError() const {
   if (uncommitted_changes_.size() + deferred_calls_.size() < kMaxQueuedChangeCount) {
     return std::nullopt;
   }
-  return MakeError(ErrorCode::kUnavailable, "host {} cannot write to {}", services_.options.host,
-                   group_.DescribeQuorum())
-      .value();
+  return ExplainError(
+      {ErrorCode::kUnavailable,
+       fmt::format("host {} has too many uncommitted changes", services_.options.host)});
+}
+
+std::optional<Error> FactLog::GetAdmissionError() const {
+  if (auto error = GetWriteError()) return error;
+  if (services_.options.allow_single_copy || !group_.IsOnlyStoringHost()) return std::nullopt;
+  return Error{ErrorCode::kUnavailable, DescribeSingleCopy(services_.options.host)};
 }
 
 Error FactLog::ExplainError(Error error) const {
   if (auto cause = GetFencingError()) return *cause;
   const HostId host = services_.options.host;
-  if (!IsCaughtUp()) error.code = ErrorCode::kUnavailable;
+  const HistoryStatus status = group_.Diagnose();
+  if (!IsCaughtUp() || status.state > HistoryState::kStarting) error.code = ErrorCode::kUnavailable;
   if (const auto cause = log_.GetStore().GetWriteError()) {
     error.message += fmt::format("; host {} cannot write to its disk: {}", host, cause->message);
-  } else if (!IsCaughtUp()) {
-    error.message += fmt::format(
-        "; host {} has restarted, and has not caught up with {}, of which a "
-        "permanently lost one must be removed from the cluster file and listed in removed_host_ids",
-        host, group_.DescribeQuorum());
-  } else if (!waiters_.empty() &&
-             services_.now > waiters_.front().start_time + services_.options.outcome_timeout) {
-    error.message += fmt::format("; host {} is waiting for {}", host, group_.DescribeQuorum());
-  } else if (const std::vector<HostId> hosts = group_.ListUnsearchedHosts(); !hosts.empty()) {
-    error.message += fmt::format(
-        "; host {} has started with an empty data directory, and a silent host (such as hosts {}) "
-        "may have its earlier manifests; start that host, or remove it from the cluster file",
-        host, fmt::join(hosts, ", "));
+  } else if (status.state != HistoryState::kReady) {
+    error.message += "; " + status.message;
+  } else if (!IsCaughtUp() ||
+             (!waiters_.empty() &&
+              services_.now > waiters_.front().start_time + services_.options.outcome_timeout)) {
+    error.message += fmt::format("; host {} is waiting for a majority of its witnesses (hosts {})",
+                                 host, fmt::join(group_.GetWitnesses(), ", "));
   }
   return error;
 }
@@ -468,6 +461,11 @@ Error FactLog::ExplainError(Error error) const {
 void FactLog::AddGauges(NodeMetrics& metrics) const {
   metrics.own_facts = table_.GetFacts().size();
   metrics.catching_up = !IsCaughtUp();
+  const HistoryState state = GetHistoryStatus().state;
+  metrics.needs_init = state == HistoryState::kNeedsInit;
+  metrics.conflicting_histories = state == HistoryState::kConflicting || table_.HasConflict();
+  metrics.needs_recovery =
+      state == HistoryState::kNeedsRecovery || state == HistoryState::kConflicting;
   metrics.lagging_witnesses += group_.CountLaggingWitnesses();
   // Nobody tells a witness of a release once this host has left the cluster.
   metrics.witnessed_hosts +=
@@ -493,10 +491,7 @@ std::vector<ClockTime> FactLog::ExportTime(Time time) const {
 void FactLog::CheckClocks() {
   uint64_t sum = 0;
   for (const ClockTime& time : ExportTime(services_.now)) sum += time.clock_id;
-  std::vector<HostId> unfilled_witnesses = group_.ListUnfilledWitnesses();
-  if (std::exchange(clock_id_sum_, sum) == sum && unfilled_witnesses == unfilled_witnesses_) return;
-  unfilled_witnesses_ = std::move(unfilled_witnesses);
-  callbacks_.on_clock_change();
+  if (std::exchange(clock_id_sum_, sum) != sum) callbacks_.on_clock_change();
 }
 
 double FactLog::GetExportErrorRate() const {

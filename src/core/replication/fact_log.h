@@ -7,34 +7,33 @@
 //   2. It commits each fact that differed again. A change that an earlier incarnation left
 //      uncommitted is thus adopted for good, and cannot appear in one incarnation only.
 // After that, the same comparison repairs the replica of a witness that restarts or is new.
-// A node that finds another history of its facts catches up with that too, and its own facts win.
+// A history that `coflow recover` starts catches up in the same way, and rewrites every fact.
 #pragma once
 
-#include "core/history.h"
 #include "core/replication/ballot_check.h"
-#include "core/replication/legacy_fact_rewriter.h"
+#include "core/replication/history_commands.h"
 
 namespace coflow {
 
 enum class CatchUpState : uint8_t { kMerging, kRewriting, kCommitting, kCaughtUp };
 
 constexpr bool IsValidTransition(CatchUpState from, CatchUpState to) {
-  return static_cast<int>(to) == static_cast<int>(from) + 1 || to == CatchUpState::kMerging;
+  return static_cast<int>(to) == static_cast<int>(from) + 1;
 }
 
-class FactLog final : private WitnessGroup::Delegate {
+class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::Delegate {
  public:
   struct Callbacks {
     // The table has every committed change. What this writes is committed before this host has
     // caught up. `is_first`: no incarnation has caught up before.
     std::function<void(bool is_first)> on_merged;
-    std::function<void()> on_caught_up;  // Runs from a timer, and again after each on_new_history.
-    std::function<bool()> has_no_flows;  // Whether this host is known to hold no flows.
-    // ExportTime now returns other clocks, or other witnesses are unfilled.
+    std::function<void()> on_caught_up;  // Runs from a timer.
+    // ExportTime now returns other clocks.
     std::function<void()> on_clock_change;
-    // Gets each differing fact of a replica that is compared after the merge.
+    // Gets each differing fact of a replica that is not merged, because it is compared after the
+    // merge or is of a superseded history.
     std::function<void(const FactChange&)> on_unmerged_fact;
-    std::function<void()> on_first_epoch;  // Of this incarnation in each history.
+    std::function<void()> on_first_epoch;  // Of this incarnation.
     // Returns the value that `fact`, which RecoverHistory has inherited, gets in the new history,
     // or null to erase it. No replica gets such a fact in any other way. After a crash it is called
     // for the remaining facts, without `assume_current`.
@@ -51,22 +50,25 @@ class FactLog final : private WitnessGroup::Delegate {
   void HandleFrame(HostId peer, const WitnessResponse auto& frame) {
     if constexpr (std::is_same_v<decltype(frame), const WitnessStateFrame&>)
       ballot_check_.HandleResponse(peer, frame);
+    commands_.HandleFrame(peer, frame);
     group_.HandleFrame(peer, frame);
   }
+  void HandleMembership();
 
   // Call once the table is restored.
-  void Start();
+  void Start() { group_.Start(); }
   // See Node.
-  void InitializeHistory(InitializationCallback callback);
-  void RecoverHistory(bool assume_current, RecoveryCallback callback);
+  void InitializeHistory(InitializationCallback callback) {
+    commands_.InitializeHistory(std::move(callback));
+  }
+  void RecoverHistory(bool assume_current, RecoveryCallback callback) {
+    commands_.RecoverHistory(assume_current, std::move(callback));
+  }
   [[nodiscard]] HistoryStatus GetHistoryStatus() const;
-  // Unless this holds too, a host that has caught up may lack the facts from before a disk loss.
-  [[nodiscard]] bool IsOnlyHistory() const { return group_.IsOnlyHistory(); }
-  [[nodiscard]] bool IsCaughtUp() const override { return state_ == CatchUpState::kCaughtUp; }
-  // Whether the catch-up has found that two witnesses have lost their disks since a fact was
-  // written. A later commit can then be on no replica. `unfilled_witnesses` is the result of
-  // WitnessGroup::ListUnfilledWitnesses at that time.
-  [[nodiscard]] bool MayHaveLostCommits(const std::vector<HostId>& unfilled_witnesses) const;
+  // True from a RecoverHistory that quarantines until a catch-up has ended, also in a later
+  // incarnation.
+  [[nodiscard]] bool IsRecoveringHistory() const;
+  [[nodiscard]] bool IsCaughtUp() const { return state_ == CatchUpState::kCaughtUp; }
   // The caller knows that nothing depends on what earlier incarnations wrote under this key and
   // kind. Catching up then ignores their facts, so that the caller may write before it has ended.
   void ClaimFacts(CoflowKey key, FactKind kind);
@@ -114,7 +116,7 @@ class FactLog final : private WitnessGroup::Delegate {
   // The cause, if new coflows should be refused because their facts could not be committed.
   [[nodiscard]] std::optional<Error> GetWriteError() const;
   // The same, or this host would keep the only copy of a new coflow without allow_single_copy.
-  [[nodiscard]] std::optional<Error> GetAdmissionError() const { return GetWriteError(); }
+  [[nodiscard]] std::optional<Error> GetAdmissionError() const;
   // For a request that has timed out: adds a cause on this host, if there is one.
   [[nodiscard]] Error ExplainError(Error error) const;
 
@@ -137,22 +139,30 @@ class FactLog final : private WitnessGroup::Delegate {
     std::function<void()> callback;
   };
 
+  struct Rewrite {
+    FactId id;
+    bool is_inherited = false;  // See Callbacks::inherit_fact.
+  };
+  using FactGroups = absl::btree_set<std::pair<CoflowKey, FactKind>>;
+
   void HandleResignation() override;
-  void HandleObsoleteHistory() override { table_.DiscardFacts(claims_); }
-  void HandleHistoryChange() override;
-  void HandleHistoryConfirmation() override {}
   void HandleSession(WitnessLink& link) override;
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
-  [[nodiscard]] bool IsOwnerWithoutFlows() const override { return callbacks_.has_no_flows(); }
-  [[nodiscard]] uint64_t GetCommittedSequence() const override { return committed_sequence_; }
+  [[nodiscard]] bool HasCompleteTable() const override { return IsCaughtUp() && rewrites_.empty(); }
   [[nodiscard]] FactVersion GetCompleteVersion() const override;
+  [[nodiscard]] bool HasMerged() const override { return state_ != CatchUpState::kMerging; }
+  void InheritFacts(const ReplicaContent& content, bool assume_current) override;
+  void HandleDiscardedFact(const FactChange& fact) override { callbacks_.on_unmerged_fact(fact); }
+  void HandleRecoveredHistory() override;
 
   void WriteValue(const FactId& id, PayloadRef value);
   void ApplyChange(const FactId& id, PayloadRef value);
   void ApplyDeferredErasures();
-  // Makes the facts of other histories the first changes of the next epoch.
-  void ClaimForeignFacts();
+  [[nodiscard]] bool IsClaimed(const FactId& id) const {
+    return claims_.contains({id.key, id.kind});
+  }
+  [[nodiscard]] bool IsOfOtherHistory(FactVersion version) const;
   // The highest watermark of the replicas, other than `source`, that were compared and lack the
   // fact.
   [[nodiscard]] FactVersion GetErasedVersion(const FactId& id, const WitnessLink& source) const;
@@ -161,8 +171,10 @@ class FactLog final : private WitnessGroup::Delegate {
   void AdvanceCommit();
   void RunWaiters(std::deque<Waiter>& waiters);
   void EraseObsoleteFacts(FactVersion erased_version);
-  // See LegacyFactRewriter::RewriteCallback.
-  bool RewriteFacts(const std::vector<FactId>& ids, std::function<void()> on_committed);
+  // Schedules the rewrite of `ids`, and of every fact of another history.
+  void AddRewrites(absl::btree_set<FactId> ids, bool are_inherited);
+  void RewriteSlice();
+  void FinishMerge();
   void AdvanceCatchUp();
   void CheckClocks();
 
@@ -172,17 +184,15 @@ class FactLog final : private WitnessGroup::Delegate {
   FactTable table_;
   WitnessGroup group_;
   BallotCheck ballot_check_;
-  LegacyFactRewriter legacy_rewriter_;
+  HistoryCommands commands_;
 
   CatchUpState state_ = CatchUpState::kMerging;
   FactGroups claims_;
   FactGroups deferred_erasures_;
   absl::btree_set<FactId> differing_ids_;
-  std::vector<FactChange> rewrites_;  // The next one is last.
-  bool has_history_ = false;          // A merged replica had a watermark.
-  bool has_merged_ = false;  // In any history. That ends the claims of the running coflows.
-  std::vector<HostId> empty_witnesses_;     // At the end of the merge.
-  std::vector<HostId> unfilled_witnesses_;  // At the last CheckClocks.
+  std::deque<Rewrite> rewrites_;
+  bool has_history_ = false;     // A merged replica had a watermark.
+  bool assume_current_ = false;  // Of this incarnation's RecoverHistory.
   bool is_draining_ = false;
   bool has_reported_epoch_ = false;  // See Callbacks::on_first_epoch.
   uint64_t merged_sequence_ = 0;
@@ -193,8 +203,6 @@ class FactLog final : private WitnessGroup::Delegate {
   uint64_t last_sequence_ = 0;
   uint64_t awaited_sequence_ = 0;
   uint64_t committed_sequence_ = 0;
-  // The changes up to this one commit together, because they replace those of another history.
-  uint64_t barrier_sequence_ = 0;
   Time commit_time_;  // Of the last commit, or of the start of the wait for the next.
   std::deque<FactChange> uncommitted_changes_;
   std::deque<Waiter> waiters_;              // They wait only for the witnesses.

@@ -1,5 +1,7 @@
 #include "core/replication/fact_table.h"
 
+#include "core/replication/witness_set.h"
+
 namespace coflow {
 namespace {
 
@@ -59,7 +61,7 @@ void FactTable::DiscardUnreadableFacts() {
         {ErrorCode::kDataLoss, message + ", and no other host has them"});
   }
   services_.environment.LogWarning(message + "; they are fetched from the other replicas");
-  ResetWatermark();
+  RenewDirectoryId();
   log_.WaitUntilDurable(0s, [this, keys = std::move(keys)] {
     for (const CoflowKey key : keys) {
       for (const FactKind kind : {FactKind::kLead, FactKind::kReceiver}) {
@@ -173,7 +175,7 @@ void FactTable::StoreWatermark(FactVersion watermark) {
 }
 
 void FactTable::StoreVote(const Ballot& ballot, const WitnessSet& witnesses) {
-  const bool is_newer = witnesses.version > record_.witnesses.version;
+  const bool is_newer = IsNewerSet(witnesses, record_.witnesses);
   if (is_newer) record_.witnesses = witnesses;
   if (std::exchange(record_.ballot, ballot) != ballot || is_newer) AppendReplicaRecord();
 }
@@ -190,17 +192,26 @@ void FactTable::ReplaceHistory(const WitnessSet& witnesses) {
   record_.watermark = watermark_ = {};
   fact_epoch_ = 0;
   record_.ballot = {};
+  record_.has_conflict = false;
   record_.witnesses = witnesses;
   AppendReplicaRecord();
 }
 
-void FactTable::DiscardFacts(const FactGroups& kept) {
+void FactTable::DiscardFacts() {
   ResetWatermark();
-  FactGroups groups;
-  for (const auto& [id, entry] : facts_) {
-    if (!kept.contains({id.key, id.kind})) groups.emplace(id.key, id.kind);
-  }
-  for (const auto& [key, kind] : groups) ApplyChange({key, kind, FactId::kAllIndexes}, {}, nullptr);
+  while (!facts_.empty()) EraseSlice();
+}
+
+void FactTable::RenewDirectoryId() {
+  watermark_timer_.Stop();
+  record_.watermark = watermark_ = {};
+  record_.directory_salt = services_.random() | 1;
+  AppendReplicaRecord();
+}
+
+void FactTable::StoreConflict() {
+  record_.has_conflict = true;
+  AppendReplicaRecord();
 }
 
 // The records alternate between two groups, so that the last one is never dropped.

@@ -21,8 +21,6 @@ struct FactChange {
 // prefix in which no status lacks its manifest.
 void SortChanges(std::vector<FactChange>& changes);
 
-using FactGroups = absl::btree_set<std::pair<CoflowKey, FactKind>>;
-
 class FactTable {
  public:
   struct Entry {
@@ -38,7 +36,7 @@ class FactTable {
   void Restore(GroupKind kind, const ReplicaRecord& record);
   void Restore(GroupKind kind, const legacy::ReplicaRecord& record);
   // Call it after the last Restore and before any other method. If a fact could not be read, the
-  // replica becomes an incomplete one, which the next comparison repairs.
+  // replica takes a new directory id, and so counts again only once it has been repaired.
   void DiscardUnreadableFacts();
 
   // Replaces the fact, or erases it if `value` is null.
@@ -75,8 +73,20 @@ class FactTable {
   // Replaces the ballot, the set and the watermark with those of a replica that has only learned of
   // `witnesses`, which is of another history.
   void ReplaceHistory(const WitnessSet& witnesses);
-  // Resets the watermark, and erases every fact except those of the keys and kinds in `kept`.
-  void DiscardFacts(const FactGroups& kept = {});
+  // Resets the watermark, and erases every fact.
+  void DiscardFacts();
+
+  // The id under which witness sets name this replica: that of the data directory, until
+  // RenewDirectoryId.
+  [[nodiscard]] DirectoryId GetDirectoryId() const {
+    return services_.options.directory_id ^ record_.directory_salt;
+  }
+  [[nodiscard]] bool IsDirectoryIdRenewed() const { return record_.directory_salt != 0; }
+  // For a replica that lacks changes that it has acknowledged. Also resets the watermark.
+  void RenewDirectoryId();
+  // See ReplicaRecord::has_conflict. ReplaceHistory clears it.
+  [[nodiscard]] bool HasConflict() const { return record_.has_conflict; }
+  void StoreConflict();
 
  private:
   [[nodiscard]] bool HasFacts(CoflowKey key, FactKind kind) const;

@@ -5,7 +5,7 @@ namespace {
 
 // The witnesses of a set send this many notices, plus their index, so they take over in turn.
 constexpr int kNoticesBeforeTakeover = 2;
-constexpr size_t kMaxKnownOwnerCount = 32;
+constexpr Duration kDrainPollInterval = 50ms;
 
 // Returns the facts in [begin, end) that fit in `capacity`, and lowers `end` accordingly.
 std::vector<Fact> ReadPage(const FactTable::Map& table, size_t capacity, const FactId& begin,
@@ -62,7 +62,11 @@ Witness::Replica& Witness::GetReplica(HostId owner) {
 
 const FactTable* Witness::FindTable(HostId owner) const {
   const auto replica = replicas_.find(owner);
-  return replica == replicas_.end() ? nullptr : &replica->second.table;
+  if (replica == replicas_.end()) return nullptr;
+  const FactTable& table = replica->second.table;
+  const DirectoryId named_id =
+      FindDirectoryId(table.GetWitnesses().current, services_.options.host);
+  return named_id == 0 || named_id == table.GetDirectoryId() ? &table : nullptr;
 }
 
 WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
@@ -74,7 +78,7 @@ WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
 const FactTable* Witness::FindAbsentOwnerTable(HostId owner) const {
   const auto replica = replicas_.find(owner);
   if (services_.options.membership->Contains(owner) || replica == replicas_.end() ||
-      !replica->second.deputy || !replica->second.deputy->IsCaughtUp() ||
+      !replica->second.deputy || !replica->second.deputy->HasCompleteTable() ||
       replica->second.deputy->GetWitnessGroup().CountLaggingWitnesses() > 0) {
     return nullptr;
   }
@@ -84,7 +88,7 @@ const FactTable* Witness::FindAbsentOwnerTable(HostId owner) const {
 bool Witness::HasOwnerLeftWithoutFlows(HostId owner) const {
   const auto replica = replicas_.find(owner);
   return replica != replicas_.end() && replica->second.coordinator != owner &&
-         replica->second.is_verified && replica->second.session.has_durable_watermark &&
+         replica->second.session.id != 0 && replica->second.session.has_durable_watermark &&
          HasLeftWithoutFlows(*services_.options.membership, owner, replica->second.table);
 }
 
@@ -98,7 +102,7 @@ bool Witness::IsNeeded(const Replica& replica) {
   return !table.GetFacts().empty() || table.GetWatermark() != FactVersion{};
 }
 
-// The other voters have left the cluster too, or run release 0.5.0, which ignores such an owner.
+// The other voters have left the cluster too.
 bool Witness::IsAbandoned(const Replica& replica) const {
   return replica.deputy &&
          replica.deputy->GetWitnessGroup().GetState() < CoordinatorState::kElected &&
@@ -114,8 +118,10 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
                           .is_draining = is_draining_,
                           .clock = {services_.options.clock_id, services_.now}};
   frame.may_erase_facts = MayEraseFacts(request.owner);
+  frame.is_leaving = is_leaving_;
+  frame.directory_id = services_.options.directory_id;
   if (replica == nullptr) return frame;
-  frame.is_verified = replica->is_verified;
+  frame.directory_id = replica->table.GetDirectoryId();
   frame.has_other_coordinator =
       replica->coordinator != peer &&
       services_.options.membership->Contains(replica->coordinator) &&
@@ -130,36 +136,18 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   return frame;
 }
 
-void Witness::AnswerSearch(const Replica* replica, HostId peer, const WitnessOpenFrame& request) {
-  WitnessStateFrame frame = DescribeReplica(replica, peer, request);
-  if (peer == request.owner && frame.witnesses.version == FactVersion{}) {
-    if (const auto added = added_hosts_.find(peer); added != added_hosts_.end()) {
-      added->second = added->second.value_or(request.request_id);
-      frame.is_owner_new = added->second == request.request_id;
-    }
-    for (const auto& [owner, other] : replicas_) {
-      if (frame.known_owners.size() == kMaxKnownOwnerCount) break;
-      if (other.table.GetWitnesses().version != FactVersion{}) frame.known_owners.push_back(owner);
-    }
-  }
-  transmitter_.Post(peer, frame);
-}
-
 bool Witness::IsOtherHistory(const Replica& replica, const WitnessOpenFrame& request) {
   const uint64_t epoch =
       std::max(replica.table.GetBallot().epoch, replica.table.GetWitnesses().version.epoch);
   return epoch != 0 && GetHistoryId(epoch) != GetHistoryId(request.ballot.epoch);
 }
 
-// A replica of a history that has had facts stays until the owner has merged them into another.
 bool Witness::MayVote(const Replica& replica, const WitnessOpenFrame& request) {
   const FactTable& table = replica.table;
   if (!IsOtherHistory(replica, request))
     return request.ballot.epoch > table.GetBallot().epoch || request.ballot == table.GetBallot();
   const WitnessSet& set = table.GetWitnesses();
-  return set.version == FactVersion{} ||
-         HasMergedOrIsMerging(request.witnesses, set.GetHistory()) ||
-         (!NeedsHeartbeats(table, set) && !HasMerged(set, request.witnesses.GetHistory()));
+  return !set.Exists() || Supersedes(request.witnesses, set.GetHistory());
 }
 
 void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
@@ -167,8 +155,7 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   if (frame.owner == host || frame.owner == kUnknownHost) return;
   const auto found = replicas_.find(frame.owner);
   const Replica* known = found == replicas_.end() ? nullptr : &found->second;
-  if (frame.ballot.epoch == 0) return AnswerSearch(known, peer, frame);
-  if (known != nullptr && !MayVote(*known, frame))
+  if (frame.ballot.epoch == 0 || (known != nullptr && !MayVote(*known, frame)))
     return transmitter_.Post(peer, DescribeReplica(known, peer, frame));
   // The coordinator repeats the frame, and in the end replaces a host that cannot write.
   if (log_.GetStore().GetWriteError()) {
@@ -177,19 +164,12 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   }
   Replica& replica = GetReplica(frame.owner);
   if (peer != host) replica.deputy.reset();
-  WitnessSet witnesses = frame.witnesses;
-  witnesses.lineage.merging_histories.clear();
-  if (IsOtherHistory(replica, frame)) {
-    replica.session = {};
-    replica.is_verified = false;
-    replica.table.DiscardFacts();
-    replica.table.ReplaceHistory(witnesses);
-  }
-  replica.table.StoreVote(frame.ballot, witnesses);
+  if (IsOtherHistory(replica, frame)) LeaveHistory(replica, frame.witnesses);
+  replica.table.StoreVote(frame.ballot, frame.witnesses);
   RecordContact(replica, peer);
   replica.needs_review = false;
   replica.is_replaced = false;
-  replica.may_leave = frame.may_leave;
+  replica.is_irreplaceable = frame.is_irreplaceable;
   // StartDiscard can have ended the session of a request whose response was lost.
   if (frame.request_id != replica.session.request_id ||
       (frame.needs_session && replica.session.id == 0)) {
@@ -201,8 +181,6 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   log_.WaitUntilDurable(
       0s, [this, &replica, peer, state = DescribeReplica(&replica, peer, frame)]() mutable {
         state.clock.time = services_.now;
-        if (GetHistoryId(state.ballot.epoch) == 0 && state.session != 0)
-          state.free_bytes = log_.GetStore().SampleRepairSpace();
         if (replica.session.request_id == state.request_id) transmitter_.Post(peer, state);
       });
 }
@@ -212,12 +190,12 @@ void Witness::NoteUnstoredSet(Replica& replica, HostId peer, const WitnessOpenFr
       frame.witnesses.version < replica.table.GetWitnesses().version)
     return;
   replica.is_replaced = !IsWitness(frame.witnesses, services_.options.host);
-  replica.may_leave = frame.may_leave;
+  replica.is_irreplaceable = frame.is_irreplaceable;
   // No WitnessStateFrame tells the coordinator of the drain.
-  if (is_draining_ && !replica.is_replaced && !replica.may_leave &&
+  if (is_draining_ && !replica.is_replaced &&
       services_.now >= replica.drain_notice_time + ConvertTicks(1)) {
     replica.drain_notice_time = services_.now;
-    transmitter_.Post(peer, WitnessNoticeFrame{replica.owner, /*is_draining=*/true});
+    transmitter_.Post(peer, WitnessNoticeFrame{replica.owner, is_draining_, is_leaving_});
   }
 }
 
@@ -250,7 +228,6 @@ void Witness::HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
                                fact.value.empty() ? nullptr : MemoryPayload::Copy(fact.value));
   }
   replica->table.AdvanceWatermark(frame.watermark);
-  replica->is_verified |= frame.watermark != FactVersion{};
   session.watermark = std::max(session.watermark, frame.watermark);
   log_.WaitUntilDurable(frame.sync_delay, [this, replica, written = session] {
     AcknowledgeWrite(*replica, written);
@@ -297,7 +274,7 @@ void Witness::RecordContact(Replica& replica, HostId coordinator) {
   replica.notice_count = 0;
   replica.takeover_timer.Set(services_.now + ConvertTicks(WitnessTicks::kTakeover));
   // The notice of SetDraining can be lost, so it is repeated until the coordinator has acted on it.
-  if (replica.may_leave != is_draining_ && IsNeeded(replica) &&
+  if (is_draining_ && IsNeeded(replica) &&
       services_.now >= replica.drain_notice_time + ConvertTicks(1)) {
     SendDrainNotice(replica);
   }
@@ -340,12 +317,14 @@ void Witness::HandleResignation(Replica& replica) {
   if (!deputy) return;
   replica.notice_count = 0;
   const WitnessSet& set = deputy->GetWitnessGroup().GetWitnessSet();
-  if (IsWitness(set, services_.options.host) ||
+  const HistoryId history = replica.table.GetWitnesses().GetHistory();
+  if ((set.GetHistory() == history && IsWitness(set, services_.options.host)) ||
       services_.now < replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator)) {
     return;
   }
-  replica.table.StoreVote(replica.table.GetBallot(), set);
   replica.needs_review = false;
+  if (set.GetHistory() != history) return LeaveHistory(replica, set);
+  replica.table.StoreVote(replica.table.GetBallot(), set);
   StartDiscard(replica);
 }
 
@@ -370,10 +349,16 @@ void Witness::HandleRemovalTimeout(Replica& replica) {
     replica.removal_timer.Set(services_.now + ConvertTicks(WitnessTicks::kHeartbeat));
 }
 
+void Witness::LeaveHistory(Replica& replica, const WitnessSet& witnesses) {
+  replica.session = {};
+  replica.owner_watermark = {};
+  replica.table.DiscardFacts();
+  replica.table.ReplaceHistory(witnesses);
+}
+
 void Witness::StartDiscard(Replica& replica) {
   replica.deputy.reset();
   replica.session.id = 0;
-  replica.is_verified = false;
   replica.owner_watermark = {};
   replica.table.ResetWatermark();
   log_.WaitUntilDurable(0s, [this, &replica] {
@@ -400,31 +385,50 @@ void Witness::HandleIncarnation(HostId peer, bool has_restarted) {
 }
 
 void Witness::HandleMembership() {
-  const auto previous = std::exchange(membership_, services_.options.membership);
-  for (size_t index = 0; index < membership_->link_mbps.size(); ++index) {
-    const auto host = static_cast<HostId>(index);
-    if (membership_->Contains(host) && !previous->Contains(host)) added_hosts_[host].reset();
-  }
+  const Membership& membership = *services_.options.membership;
   // The cluster file may be wrong, so the facts of a removed owner are not freed at once.
   std::erase_if(removal_expiries_,
-                [&](const auto& entry) { return !membership_->IsRemoved(entry.first); });
-  for (const HostId host : membership_->removed_hosts)
+                [&](const auto& entry) { return !membership.IsRemoved(entry.first); });
+  for (const HostId host : membership.removed_hosts)
     removal_expiries_.try_emplace(host, services_.now + services_.options.copy_retention);
   for (auto& [owner, replica] : replicas_) {
     replica.table.DiscardUnreadableFacts();
     UpdateRemoval(replica);
-    // The owner has counted its own table among the remaining replicas.
-    if (!membership_->Contains(owner) && replica.coordinator == owner) replica.may_leave = false;
     replica.deputy ? replica.deputy->GetWitnessGroup().HandleMembership() : RequestReview(replica);
   }
 }
 
-void Witness::SetDraining(bool is_draining, std::function<bool()> /*is_last_step*/) {
+void Witness::SetDraining(bool is_draining, std::function<bool()> is_last_step) {
   if (std::exchange(is_draining_, is_draining) == is_draining) return;
+  is_last_drain_step_ = std::move(is_last_step);
+  is_leaving_ = false;
+  is_draining ? drain_timer_.Set(services_.now) : drain_timer_.Stop();
+  for (auto& [owner, replica] : replicas_) replica.is_irreplaceable = false;
+  AnnounceDrain();
+}
+
+void Witness::AdvanceDrain() {
+  is_leaving_ = is_last_drain_step_();
+  is_leaving_ ? AnnounceDrain() : drain_timer_.Set(services_.now + kDrainPollInterval);
+}
+
+void Witness::AnnounceDrain() {
   for (auto& [owner, replica] : replicas_) {
     SendDrainNotice(replica);
     RequestReview(replica);
   }
+}
+
+std::optional<Error> Witness::GetDrainError() const {
+  for (const auto& [owner, replica] : replicas_) {
+    if (!is_draining_ || !replica.is_irreplaceable) continue;
+    return MakeError(ErrorCode::kConflict,
+                     "host {} is the last witness of host {}; add a host with a data directory, or "
+                     "set allow_single_copy = true",
+                     services_.options.host, owner)
+        .value();
+  }
+  return std::nullopt;
 }
 
 void Witness::ConfirmCoordinators() {
@@ -444,7 +448,7 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
       metrics.witnessed_hosts += observer_.IsAwaited(owner);
       continue;
     }
-    metrics.witnessed_hosts += !replica.may_leave;
+    ++metrics.witnessed_hosts;
     if (replica.deputy && replica.coordinator == services_.options.host) {
       metrics.lagging_witnesses += replica.deputy->GetWitnessGroup().CountLaggingWitnesses();
     } else {

@@ -29,8 +29,7 @@ class Witness {
         transmitter_(transmitter),
         peers_(peers),
         log_(log),
-        observer_(observer),
-        membership_(services.options.membership) {}
+        observer_(observer) {}
 
   // For the replay of the log.
   FactTable& GetTable(HostId owner) { return GetReplica(owner).table; }
@@ -44,6 +43,8 @@ class Witness {
   // A draining host asks every coordinator to replace it. Once `is_last_step` has returned true, it
   // also asks those that have no replacement to remove it.
   void SetDraining(bool is_draining, std::function<bool()> is_last_step);
+  // Set while this host drains, if the set of an owner cannot do without it.
+  [[nodiscard]] std::optional<Error> GetDrainError() const;
   // Each replica counts as lagging until its coordinator, or a deputy's witnesses, respond again.
   void ConfirmCoordinators();
 
@@ -81,11 +82,10 @@ class Witness {
     Session session;
     // The last durable one from the owner itself, in this incarnation.
     FactVersion owner_watermark;
-    bool is_verified = false;  // See WitnessStateFrame.
-    bool may_leave = false;    // See WitnessOpenFrame.
-    bool is_replaced = false;  // By a set that this host could not store.
-    HostId coordinator;        // The host of the stored ballot, as far as this incarnation knows.
-    Time contact_time;         // Of its last frame.
+    bool is_irreplaceable = false;  // See WitnessOpenFrame.
+    bool is_replaced = false;       // By a set that this host could not store.
+    HostId coordinator;  // The host of the stored ballot, as far as this incarnation knows.
+    Time contact_time;   // Of its last frame.
     std::optional<BootId> coordinator_boot_id;  // The sender of that frame.
     // Since then, the voters may have changed. Even a replica without facts has a watermark.
     bool needs_review = false;
@@ -105,7 +105,6 @@ class Witness {
   Replica* FindSession(HostId peer, HostId owner, uint64_t session);
   [[nodiscard]] WitnessStateFrame DescribeReplica(const Replica* replica, HostId peer,
                                                   const WitnessOpenFrame& request) const;
-  void AnswerSearch(const Replica* replica, HostId peer, const WitnessOpenFrame& request);
   // Whether `request` is of another history than the ballot or the set of `replica`.
   [[nodiscard]] static bool IsOtherHistory(const Replica& replica, const WitnessOpenFrame& request);
   // Whether this host may store the ballot of `request`.
@@ -125,6 +124,8 @@ class Witness {
   void NoteUnstoredSet(Replica& replica, HostId peer, const WitnessOpenFrame& frame);
   void AcknowledgeWrite(Replica& replica, const Session& written);
   void RecordContact(Replica& replica, HostId coordinator);
+  void AdvanceDrain();
+  void AnnounceDrain();
   void SendDrainNotice(Replica& replica);
   void RequestReview(Replica& replica);
   void HandleTakeoverTimeout(Replica& replica);
@@ -132,6 +133,8 @@ class Witness {
   // Call after a change of the membership, and after a coordinator has filled `replica`.
   void UpdateRemoval(Replica& replica);
   void HandleRemovalTimeout(Replica& replica);
+  // Discards the replica, and stores `witnesses`, which is of another history.
+  void LeaveHistory(Replica& replica, const WitnessSet& witnesses);
   void StartDiscard(Replica& replica);
   void DiscardSlice(Replica& replica);
 
@@ -141,12 +144,12 @@ class Witness {
   LogWriter& log_;
   Observer& observer_;
   std::map<HostId, Replica> replicas_;
-  std::shared_ptr<const Membership> membership_;  // At the last HandleMembership.
-  // The hosts that were added while this node ran, with the request id of their first search.
-  std::map<HostId, std::optional<uint64_t>> added_hosts_;
   // For each id in removed_host_ids, copy_retention after this incarnation first saw it there.
   std::map<HostId, Time> removal_expiries_;
   bool is_draining_ = false;
+  bool is_leaving_ = false;  // See WitnessStateFrame.
+  std::function<bool()> is_last_drain_step_;
+  Timer drain_timer_{services_.timers, [this] { AdvanceDrain(); }};
 };
 
 // An upper bound on the encoded size of `fact`.

@@ -1,14 +1,18 @@
 // The coordinator of one owner's witnesses, which runs on the owner or, while that is silent, on a
 // deputy. It finds the witness set, is elected by its voters, and keeps the facts on the nearest
 // hosts that respond. The set is decided by Paxos and changed by joint consensus, so any number of
-// coordinators may compete. docs/state-machines.md has the argument.
+// coordinators may compete. Only the directories that the set names vote, and nothing waives a
+// vote. docs/state-machines.md has the argument.
+//
+// witness_election.cc finds or starts the history and runs the election, witness_quorums.cc counts
+// votes, and witness_group.cc keeps the links and changes the set.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
 #include <list>
-#include <map>
 
+#include "core/history.h"
 #include "core/replication/witness_link.h"
 #include "core/replication/witness_search.h"
 
@@ -19,7 +23,7 @@ enum class CoordinatorState : uint8_t {
   kElecting,   // It asks the voters to store its ballot.
   kElected,
   // A deputy: another coordinator runs, or none is needed. An owner: another daemon with its host
-  // id has changed the facts.
+  // id has changed the facts, or another history exists.
   kResigned,
 };
 
@@ -30,6 +34,9 @@ constexpr bool IsValidTransition(CoordinatorState from, CoordinatorState to) {
 // Whether the owner has ever had a fact. The watermark of an empty table must outlive its replicas
 // too, because it keeps an old disk from undoing a release.
 bool NeedsHeartbeats(const FactTable& table, const WitnessSet& set);
+
+// The cause and the remedy, if `host` would keep the only copy of its facts.
+std::string DescribeSingleCopy(HostId host);
 
 class WitnessGroup {
  public:
@@ -44,22 +51,13 @@ class WitnessGroup {
     virtual void HandleResignation() = 0;
     // Another coordinator may have committed changes since this one was last elected.
     virtual void HandleElection() {}
-    // The owner is about to leave its history, because another has merged it. So its table is an
-    // old one.
-    virtual void HandleObsoleteHistory() {}
-    // The owner has left its history, and has no epoch until it is elected in the other.
-    virtual void HandleHistoryChange() {}
-    // A provisional history has proved to be the only one.
-    virtual void HandleHistoryConfirmation() {}
-    // Whether the table has every committed change.
-    [[nodiscard]] virtual bool IsCaughtUp() const = 0;
-    // Whether the owner is known to hold no flows.
-    [[nodiscard]] virtual bool IsOwnerWithoutFlows() const { return false; }
-    // The FactChange::sequence of the last change that this coordinator has committed.
-    [[nodiscard]] virtual uint64_t GetCommittedSequence() const { return 0; }
+    // Whether the table has every committed change, so that other replicas can be filled from it.
+    [[nodiscard]] virtual bool HasCompleteTable() const = 0;
     // The table's watermark, once it has caught up; until then, zero.
     [[nodiscard]] virtual FactVersion GetCompleteVersion() const = 0;
   };
+
+  using LinkPredicate = absl::FunctionRef<bool(const WitnessLink&)>;
 
   // `table` is this host's replica of the facts of `owner`.
   WitnessGroup(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -78,15 +76,10 @@ class WitnessGroup {
   // those that this host's disk named, for host_loss_timeout. Returns true once they and the
   // witnesses, or after an empty disk all voters, have sent a reading of their clocks.
   bool RequestClocks();
-  // The owner calls this when it claims facts. From then on it overwrites the replicas, so it
-  // resigns if one has a later version that it has not written itself.
+  // The owner calls this when it claims or has merged facts. From then on it overwrites the
+  // replicas, so it resigns if one has a later version that it has not written itself.
   void StartFencing() { own_epochs_.insert(epoch_); }
-  // Also starts the fencing.
-  void FinishMerge() {
-    StartFencing();
-    has_merged_ = true;
-  }
-  // Call when the delegate has caught up.
+  // Call when the delegate's table has become complete.
   void ScheduleUpdate() { update_timer_.SetIfEarlier(services_.now); }
   void HandleFrame(HostId peer, const WitnessStateFrame& frame);
   void HandleFrame(HostId peer, const WitnessNoticeFrame& frame);
@@ -94,23 +87,20 @@ class WitnessGroup {
   void HandleFrame(HostId peer, const WitnessPageFrame& frame);
   void HandleIncarnation(HostId peer, bool has_restarted);
 
-  // Whether the owner has found facts of another history. It then commits nothing in this one.
-  [[nodiscard]] bool HasOtherHistory() const { return other_set_.has_value(); }
-  // Continues in that history. The table must have every committed change of this one.
-  void JoinOtherHistory();
-  // False while another history may have facts that the table lacks.
-  [[nodiscard]] bool IsOnlyHistory() const {
-    return !other_set_ && !GetWitnessSet().lineage.is_provisional;
-  }
-  // Some of the hosts that keep the history provisional.
-  [[nodiscard]] std::vector<HostId> ListUnsearchedHosts() const;
-  // Whether a nearby host may be about to show another history.
-  [[nodiscard]] bool HasPendingFirstVote() const;
+  // For an owner that has found no set: starts its first history on the hosts that have responded
+  // to `search`. Returns false if it would keep a single copy without allow_single_copy.
+  bool StartFirstHistory(const WitnessSearch& search);
+  // The owner stops coordinating, until StartRecoveredHistory.
+  void Suspend();
+  // The table has the facts that the new history inherits. From now on GetEpoch is of that history.
+  void StartRecoveredHistory(SupersededHistories superseded);
 
   [[nodiscard]] CoordinatorState GetState() const { return state_; }
   // The voters and the hosts that may replace them, nearest first. Witnesses have sessions.
   [[nodiscard]] std::list<WitnessLink>& GetLinks() { return links_; }
   [[nodiscard]] const std::list<WitnessLink>& GetLinks() const { return links_; }
+  [[nodiscard]] const WitnessLink* FindLink(HostId host) const;
+  [[nodiscard]] const Coordination& GetCoordination() const { return coordination_; }
   [[nodiscard]] const WitnessSet& GetWitnessSet() const { return coordination_.witnesses; }
   [[nodiscard]] const std::vector<HostId>& GetWitnesses() const {
     return GetWitnessSet().current.witnesses;
@@ -118,90 +108,93 @@ class WitnessGroup {
   [[nodiscard]] const Ballot& GetBallot() const { return coordination_.ballot; }
   // The epoch for new versions; 0 until the first election.
   [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
+  // Whether the set names the directory that `link` has last shown, as a witness.
+  [[nodiscard]] bool IsNamedWitness(const WitnessLink& link) const;
   // Whether every witness has a session, and the set is not being changed.
   [[nodiscard]] bool HasAllSessions() const;
   // Whether the acknowledgements of `hosts` would commit a change now.
   [[nodiscard]] bool IsWriteQuorum(const std::vector<HostId>& hosts) const;
-  // Whether `host` may have finished its drain, while a witness has not.
-  [[nodiscard]] bool IsExcludedByDrain(HostId host) const;
   // The highest sequence, up to `last_sequence`, that a write quorum has synced.
   [[nodiscard]] uint64_t GetQuorumSequence(uint64_t last_sequence) const;
+  // Whether every later catch-up will find the changes up to `sequence`, once this host has synced
+  // them. Unlike a commit, that does not imply a second replica.
+  [[nodiscard]] bool IsDecided(uint64_t sequence) const;
+  // Whether the hosts that have responded to `search` could elect this coordinator.
+  [[nodiscard]] bool HasSearchQuorum(const WitnessSearch& search) const;
   // Whether the replicas that were compared have every committed change.
-  bool HasReadQuorum();
-  // Those of three witnesses that had no watermark when they were compared, although the owner has
-  // had facts.
-  [[nodiscard]] std::vector<HostId> ListEmptyWitnesses() const;
-  // The witnesses that may be lost, or are not known to have a watermark.
-  [[nodiscard]] std::vector<HostId> ListUnfilledWitnesses() const;
+  [[nodiscard]] bool HasReadQuorum() const;
+  // Whether the links for which `is_running` holds let an elected coordinator commit, now or after
+  // a change of the set.
+  [[nodiscard]] bool CanCommit(LinkPredicate is_running) const;
   // Whether the owner has no witness, and every other host runs without a data directory.
   [[nodiscard]] bool IsOnlyStoringHost() const;
   [[nodiscard]] size_t CountLaggingWitnesses() const;
   // Whether all voters, and at least two, have set WitnessStateFrame::may_erase_facts, and every
   // session's replica is filled.
   [[nodiscard]] bool HasErasureAgreement() const;
-  // The hosts whose responses an election or a commit needs.
-  [[nodiscard]] std::string DescribeQuorum() const;
+
+  // What keeps an owner from an election or a commit at this moment, or kReady if nothing does.
+  [[nodiscard]] HistoryStatus Diagnose() const;
+  // Since when Diagnose has not returned kReady, or kNever.
+  [[nodiscard]] Time GetStallTime() const { return stall_time_; }
 
  private:
-  using LinkPredicate = absl::FunctionRef<bool(const WitnessLink&)>;
-
   [[nodiscard]] bool IsOwner() const { return coordination_.owner == services_.options.host; }
-  // Whether `host` can be a voter now.
-  [[nodiscard]] bool IsEligible(HostId host) const;
-  [[nodiscard]] bool IsVoteWaived(HostId host) const;
-  [[nodiscard]] bool HasUnwaivedMajority(const std::vector<HostId>& hosts) const;
-  [[nodiscard]] const WitnessLink* FindLink(HostId host) const;
-  WitnessLink* FindLink(HostId host);
-  [[nodiscard]] bool HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
-                                   LinkPredicate predicate) const;
-  // Whether `predicate` holds for one of the `hosts` that are neither waived nor `is_leaving`, or
-  // there is no such host.
-  [[nodiscard]] bool HoldsForRemainingHost(std::span<const HostId> hosts, LinkPredicate is_leaving,
-                                           LinkPredicate predicate) const;
-  [[nodiscard]] bool HasCommitQuorum(LinkPredicate predicate) const;
-  [[nodiscard]] bool IsLost(const WitnessLink& link) const;
-  [[nodiscard]] bool NeedsMoreSearchResponses() const;
-  // Whether the owner has had facts, and no host that has responded to its search knows a set.
-  [[nodiscard]] bool IsSetForgotten() const;
-  [[nodiscard]] bool HasScannedCompleteReplicas(const Voters& voters) const;
+  WitnessLink* FindMutableLink(HostId host);
 
-  void Update();
-  void HandleSearchResponse(HostId peer, const WitnessStateFrame& frame);
-  // These two return false if the search must go on.
+  // witness_quorums.cc has these.
+  // Whether the set names the owner's table, which then has every change that the owner has made.
+  [[nodiscard]] bool IsOwnerNamed() const;
+  [[nodiscard]] bool HasOwnerVote(const Voters& voters) const;
+  [[nodiscard]] Vote GetLinkVote(Quorum quorum, const Voters& voters, HostId host,
+                                 LinkPredicate predicate) const;
+  [[nodiscard]] Vote GetSearchVote(const WitnessSearch& search, const Voters& voters,
+                                   HostId host) const;
+  // Of `hosts`, which are some of `voters`. These two count the owner's vote, if it has one.
+  [[nodiscard]] bool HasLinkQuorum(Quorum quorum, const Voters& voters,
+                                   std::span<const HostId> hosts, LinkPredicate predicate) const;
+  [[nodiscard]] bool HasElectionQuorum(
+      absl::FunctionRef<Vote(const Voters&, HostId)> get_vote) const;
+  // A write quorum of the witnesses, without the owner's vote.
+  [[nodiscard]] bool HasReplicaQuorum(const Voters& voters, LinkPredicate predicate) const;
+  [[nodiscard]] bool HasCommitQuorum(LinkPredicate predicate) const;
+  [[nodiscard]] bool HasVoterQuorum(const WitnessSearch& search) const;
+  [[nodiscard]] bool HasBallotQuorum() const;
+  [[nodiscard]] bool IsStalled() const;
+  [[nodiscard]] HistoryStatus DescribeMissingQuorum() const;
+
+  // witness_election.cc has these.
+  void StartSearch();
+  // Returns false if the search must go on.
   bool FinishSearch();
-  bool CreateFirstSet();
+  // Keeps a search running for as long as the owner's vote may be needed.
+  void UpdateSearch();
+  // Gives `set` the first version of a new history, and makes it the current one.
+  void CreateHistory(WitnessSet set);
   void EnterElectingState();
   void StartElection();
-  [[nodiscard]] bool IsElected() const;
+  void FinishElection();
   void AdoptSet(const WitnessSet& witnesses);
+  // Returns true if `other` is of another history than the set.
+  bool HandleOtherHistory(const WitnessSet& other);
   void Resign();
   // See StartFencing. Returns true if it has resigned.
   bool ResignIfSuperseded(FactVersion version);
-  // The same for an owner without witnesses and facts, if `other` shows that it had some later.
-  bool ResignIfNotNew(const WitnessSet& other);
 
-  // witness_history.cc has these.
-  void StartSearch();
-  // Gives the first set the id of a new history.
-  void StartHistory();
-  // Returns true if `frame` is of another history than the set.
-  bool HandleOtherHistory(HostId peer, const WitnessStateFrame& frame, bool is_search);
-  // Returns true if `frame`, which is of the same history, has replaced the set.
-  bool DiscardForkedSet(const WitnessStateFrame& frame);
-  void SwitchHistory(const WitnessSet& witnesses);
-  // Makes the set merge the histories that `previous` has merged or is merging.
-  void InheritHistories(const Lineage& previous);
-  // Whether a link to a host that is no voter could make it discard the only replicas of a history.
-  [[nodiscard]] bool IsMergingHistories() const;
-  void AdvanceLineage();
-  // Skips the epochs that earlier incarnations can have used although no voter stores them.
-  void RaiseEpoch();
-
+  // Whether `host` can be a voter now.
+  [[nodiscard]] bool IsEligible(HostId host) const;
+  [[nodiscard]] bool IsLost(const WitnessLink& link) const;
+  // Whether `link` shows a replaced directory of a witness, which must be neither merged nor
+  // overwritten before the table is complete.
+  [[nodiscard]] bool IsPostponed(const WitnessLink& link) const;
+  void Update();
   WitnessLink& AddLink(HostId host);
   void UpdateLinks();
   [[nodiscard]] bool NeedsSession(const WitnessLink& link) const;
+  [[nodiscard]] size_t GetMinWitnessCount() const;
   [[nodiscard]] Voters ChooseVoters() const;
-  [[nodiscard]] bool MayDrainingWitnessesLeave() const;
+  void RecordDirectories(Voters& voters) const;
+  void MarkIrreplaceableWitness();
   void AdvanceChange();
   // The value that the set's erased_version should have.
   [[nodiscard]] FactVersion GetErasedVersion() const;
@@ -213,35 +206,23 @@ class WitnessGroup {
   Delegate& delegate_;
   Coordination coordination_;
   CoordinatorState state_ = CoordinatorState::kSearching;
-  // Until the first election, or while an owner's history is provisional.
-  std::optional<WitnessSearch> search_;
-  absl::btree_set<HostId> informed_hosts_;  // That responded to the search with a set.
+  std::optional<WitnessSearch> search_;  // In kSearching, only Suspend resets it.
   absl::btree_set<HostId> storeless_hosts_;
-  // That had drained when they left the cluster file, since the last election.
-  absl::btree_set<HostId> drained_hosts_;
   absl::btree_set<uint64_t> own_epochs_;  // Since StartFencing.
-  bool has_merged_ = false;               // In this history.
-  std::map<HistoryId, uint64_t>
-      foreign_epochs_;  // The highest in a response of each other history.
   std::list<WitnessLink> links_;
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.
   bool can_abandon_change_ = false;
-  std::optional<WitnessSet> other_set_;  // See HasOtherHistory.
-  // These store another history, and so nothing of this one.
-  absl::btree_set<HostId> foreign_hosts_;
-  bool has_had_facts_ = false;       // In this history, as far as the search has shown.
-  LogSequence switch_sequence_ = 0;  // Of the record of the last SwitchHistory.
-  bool has_warned_ = false;          // That the search waits for silent hosts.
-  uint64_t durable_epoch_ = 0;       // On the owner's disk.
+  // This coordinator has been elected in the history or has started it.
+  bool has_coordinated_ = false;
+  uint64_t durable_epoch_ = 0;  // On the owner's disk.
   uint64_t epoch_ = 0;
-  uint64_t first_epoch_ = 0;  // Of the history, if this coordinator has started it.
   int loss_tick_count_ = WitnessTicks::kLoss;
   uint64_t tick_count_ = 0;
+  Time stall_time_;
   Time next_repeat_time_;
   std::vector<HostId> former_witnesses_;  // See RequestClocks.
   Time former_witness_expiry_ = Time::min();
-  Time unverified_quorum_time_ = kNever;
   Timer update_timer_;
   Timer tick_timer_;
 };

@@ -84,9 +84,12 @@ void WitnessLink::AwaitResponse(Retry& retry, Duration sync_time) {
 }
 
 void WitnessLink::SendOpen() {
-  coordination_.transmitter.Post(
-      host, WitnessOpenFrame{coordination_.owner, request_id, coordination_.ballot,
-                             coordination_.witnesses, needs_session, may_leave});
+  coordination_.transmitter.Post(host, WitnessOpenFrame{.owner = coordination_.owner,
+                                                        .request_id = request_id,
+                                                        .ballot = coordination_.ballot,
+                                                        .witnesses = coordination_.witnesses,
+                                                        .needs_session = needs_session,
+                                                        .is_irreplaceable = is_irreplaceable});
 }
 
 void WitnessLink::RequestPage() {
@@ -105,16 +108,16 @@ void WitnessLink::SendScan() {
 }
 
 bool WitnessLink::HandleState(const WitnessStateFrame& frame) {
-  if (state != WitnessState::kOpening && frame.session != stream.GetSession()) {
+  if (state != WitnessState::kOpening &&
+      (frame.session != stream.GetSession() || frame.directory_id != directory_id)) {
     Open(needs_session);  // The host has restarted.
     return false;
   }
-  // An earlier coordinator can have ended a drain that this one did not see begin.
-  may_have_drained = frame.is_draining && (may_have_drained || !has_voted);
   has_voted = true;
   is_draining = frame.is_draining;
   may_erase_facts = frame.may_erase_facts;
-  free_bytes = frame.free_bytes;
+  is_leaving = frame.is_leaving;
+  directory_id = frame.directory_id;
   stored_set_version_ = state == WitnessState::kOpening
                             ? frame.witnesses.version
                             : std::max(stored_set_version_, frame.witnesses.version);

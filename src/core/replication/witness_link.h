@@ -42,7 +42,6 @@ class WitnessLink {
   [[nodiscard]] bool IsFilled() const;
   // Whether a request or a change has no response yet.
   [[nodiscard]] bool IsWaiting() const;
-  [[nodiscard]] bool IsStateRequested() const { return needs_state_; }
   // When the session began, or the host last acknowledged a change.
   [[nodiscard]] Time GetResponseTime() const { return clock_offset_time_; }
   // At most this share of this host's time does not pass on the host's clock.
@@ -75,12 +74,12 @@ class WitnessLink {
   bool has_voted = false;      // For any ballot of this coordinator.
   bool was_scanned = false;    // In any session.
   bool has_watermark = false;  // By the first response of the session, or a later acknowledgement.
+  // These four are from the last WitnessStateFrame.
+  DirectoryId directory_id = 0;
   bool is_draining = false;
-  bool may_erase_facts = false;        // See WitnessStateFrame.
-  bool may_leave = false;              // See WitnessOpenFrame.
-  std::optional<uint64_t> free_bytes;  // See WitnessStateFrame.
-  // The host can have been told that it may leave, so it can be removed at any time.
-  bool may_have_drained = false;
+  bool is_leaving = false;
+  bool may_erase_facts = false;
+  bool is_irreplaceable = false;  // See WitnessOpenFrame.
   int silent_tick_count = 0;
   uint64_t request_id = 0;
   Time request_time;

@@ -10,16 +10,30 @@ Duration GetWitnessTickInterval(const NodeOptions& options) {
 }
 
 bool HasQuorum(Quorum quorum, std::span<const HostId> hosts,
-               absl::FunctionRef<Vote(HostId)> get_vote) {
-  size_t yes_count = 0;
-  size_t eligible_count = 0;
-  for (const HostId host : hosts) {
-    const Vote vote = get_vote(host);
-    yes_count += vote == Vote::kYes;
-    eligible_count += vote != Vote::kIneligible;
-  }
+               absl::FunctionRef<bool(HostId)> has_voted) {
   const size_t size = quorum == Quorum::kWrite ? (hosts.size() + 1) / 2 : hosts.size() / 2 + 1;
-  return yes_count >= std::min(size, eligible_count);
+  return static_cast<size_t>(std::ranges::count_if(hosts, has_voted)) >= size;
+}
+
+bool HasQuorum(Quorum quorum, std::span<const HostId> hosts, VoteFunction get_vote,
+               bool has_owner_vote) {
+  return HasQuorum(quorum, hosts, [&](HostId host) { return get_vote(host) == Vote::kYes; }) ||
+         (has_owner_vote && std::ranges::count(hosts, Vote::kNo, get_vote) == 0);
+}
+
+DirectoryId FindDirectoryId(const Voters& voters, HostId host) {
+  const auto found = std::ranges::find(voters.directories, host, &HostDirectory::host);
+  return found == voters.directories.end() ? 0 : found->directory_id;
+}
+
+// Without a recorded id, only an emptied directory can be recognized.
+bool IsNamedVoter(const WitnessSet& set, const Voters& voters, HostId host,
+                  const ReplicaIdentity& identity) {
+  if (const DirectoryId id = FindDirectoryId(voters, host); id != 0)
+    return id == identity.directory_id;
+  const bool needs_watermark =
+      set.erased_version != FactVersion{} && std::ranges::count(voters.witnesses, host) > 0;
+  return identity.has_set && (identity.has_watermark || !needs_watermark);
 }
 
 std::vector<HostId> ListVoters(const Voters& voters) {
@@ -28,33 +42,44 @@ std::vector<HostId> ListVoters(const Voters& voters) {
   return hosts;
 }
 
-bool HasMerged(const WitnessSet& set, HistoryId history) {
-  return std::ranges::count(set.lineage.merged_histories, history) > 0;
-}
-
-bool HasMergedOrIsMerging(const WitnessSet& set, HistoryId history) {
-  return HasMerged(set, history) || std::ranges::count(set.lineage.merging_histories, history) > 0;
-}
-
-void AddHistory(std::vector<HistoryId>& histories, HistoryId history) {
-  if (std::ranges::count(histories, history) > 0) return;
-  if (histories.size() == kMaxMergedHistoryCount) histories.erase(histories.begin());
-  histories.push_back(history);
+std::vector<HostId> ListVoters(const WitnessSet& set) {
+  std::vector<HostId> hosts = ListVoters(set.current);
+  for (const HostId host : ListVoters(set.next.value_or(Voters{}))) {
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 bool HoldsForBothSides(const WitnessSet& set, absl::FunctionRef<bool(const Voters&)> predicate) {
   return predicate(set.current) && (!set.next || predicate(*set.next));
 }
 
+bool HoldsForEitherSide(const WitnessSet& set, absl::FunctionRef<bool(const Voters&)> predicate) {
+  return predicate(set.current) || (set.next && predicate(*set.next));
+}
+
 bool IsWitness(const WitnessSet& set, HostId host) {
-  return !HoldsForBothSides(
-      set, [&](const Voters& voters) { return std::ranges::count(voters.witnesses, host) == 0; });
+  return HoldsForEitherSide(
+      set, [&](const Voters& voters) { return std::ranges::count(voters.witnesses, host) > 0; });
 }
 
 bool IsVoter(const WitnessSet& set, HostId host) {
-  return IsWitness(set, host) || !HoldsForBothSides(set, [&](const Voters& voters) {
-           return std::ranges::count(voters.spares, host) == 0;
+  return IsWitness(set, host) || HoldsForEitherSide(set, [&](const Voters& voters) {
+           return std::ranges::count(voters.spares, host) > 0;
          });
+}
+
+bool IsNewerSet(const WitnessSet& set, const WitnessSet& other) {
+  return std::pair(set.version, set.HasDirectories()) >
+         std::pair(other.version, other.HasDirectories());
+}
+
+bool Supersedes(const WitnessSet& set, HistoryId history) {
+  return std::ranges::count(set.superseded.ids, history) > 0;
+}
+
+bool IsFirstRecoveredSet(const WitnessSet& set) {
+  return !set.superseded.ids.empty() && set.version.sequence == 0;
 }
 
 }  // namespace coflow

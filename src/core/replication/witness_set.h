@@ -1,4 +1,5 @@
-// The quorums of a witness set. Of the same hosts, each read quorum intersects each write quorum.
+// The quorums of a witness set. They depend only on the set, and of the same hosts each read quorum
+// intersects each write quorum.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -7,6 +8,10 @@
 #include "wire/witness_frames.h"
 
 namespace coflow {
+
+inline constexpr size_t kVoterCount = kWitnessCount + kSpareCount;
+// The WitnessSet::erased_version of an owner that has had facts, and still has some.
+inline constexpr FactVersion kVersionBeforeFirstFact{0, 1};
 
 // The timeouts of coordinators and witnesses, in ticks. A coordinator counts its ticks, and not
 // time, so that its own pause does not look like a loss of the others.
@@ -24,30 +29,56 @@ Duration GetWitnessTickInterval(const NodeOptions& options);
 
 enum class Quorum : uint8_t { kWrite, kRead };
 
+// A write quorum is at least half of `hosts`, and a read quorum more than half.
+bool HasQuorum(Quorum quorum, std::span<const HostId> hosts,
+               absl::FunctionRef<bool(HostId)> has_voted);
+
 enum class Vote : uint8_t {
   kNo,
   kYes,
-  // The host is gone for good. A quorum then needs at most all of the other hosts.
-  kIneligible,
+  kReplaced,  // The host has responded, with another directory than the set names.
 };
 
-bool HasQuorum(Quorum quorum, std::span<const HostId> hosts,
-               absl::FunctionRef<Vote(HostId)> get_vote);
+using VoteFunction = absl::FunctionRef<Vote(HostId)>;
+
+// `has_owner_vote`: the owner's table stands in for the replaced directories, provided that every
+// other host votes. See CanOwnerVote.
+bool HasQuorum(Quorum quorum, std::span<const HostId> hosts, VoteFunction get_vote,
+               bool has_owner_vote);
+
+// With so few witnesses, one replaced directory leaves no read quorum.
+inline bool CanOwnerVote(const Voters& voters) { return voters.witnesses.size() < kWitnessCount; }
+
+// What a voter has shown of its replica.
+struct ReplicaIdentity {
+  DirectoryId directory_id = 0;
+  bool has_set = true;  // Of the history in question.
+  bool has_watermark = true;
+};
+
+// 0 unless `voters` records a directory of `host`.
+DirectoryId FindDirectoryId(const Voters& voters, HostId host);
+// Whether `identity` is the directory that `voters`, a side of `set`, means by `host`.
+bool IsNamedVoter(const WitnessSet& set, const Voters& voters, HostId host,
+                  const ReplicaIdentity& identity);
 
 // The witnesses, and then the spares.
 std::vector<HostId> ListVoters(const Voters& voters);
-// These count the next voters too.
+// These include the next voters too.
+std::vector<HostId> ListVoters(const WitnessSet& set);
 bool IsWitness(const WitnessSet& set, HostId host);
 bool IsVoter(const WitnessSet& set, HostId host);
 
-// Whether a replica of `history` is obsolete for good, given that `set` exists.
-bool HasMerged(const WitnessSet& set, HistoryId history);
-// The same, or the owner is merging that history into `set`.
-bool HasMergedOrIsMerging(const WitnessSet& set, HistoryId history);
-// Appends `history` unless it is listed, and forgets the oldest beyond kMaxMergedHistoryCount.
-void AddHistory(std::vector<HistoryId>& histories, HistoryId history);
-
 // Whether `predicate` holds for the current voters, and for the next ones during a change.
 bool HoldsForBothSides(const WitnessSet& set, absl::FunctionRef<bool(const Voters&)> predicate);
+bool HoldsForEitherSide(const WitnessSet& set, absl::FunctionRef<bool(const Voters&)> predicate);
+
+// For sets of one history. Release 0.6.0 stores a set without its directories.
+bool IsNewerSet(const WitnessSet& set, const WitnessSet& other);
+// Whether a replica of `history` is obsolete for good, given that `set` exists.
+bool Supersedes(const WitnessSet& set, HistoryId history);
+// Whether `set` is the first of a history that `coflow recover` has started. It names only the
+// owner, so that no witness counts before it has every inherited fact.
+bool IsFirstRecoveredSet(const WitnessSet& set);
 
 }  // namespace coflow

@@ -126,9 +126,7 @@ bool OutcomeSearch::AwaitsDeputy(const Search& search) {
          HasQuorum(Quorum::kWrite, witnesses, [&](HostId host) {
            const auto found = search.responses.find(host);
            return found != search.responses.end() && found->second.outcome.IsSuccess() &&
-                          found->second.is_from_lead
-                      ? Vote::kYes
-                      : Vote::kNo;
+                  found->second.is_from_lead;
          });
 }
 
@@ -137,7 +135,7 @@ bool OutcomeSearch::IsSuccessFinal(const Search& search, const Voters& voters) c
   const auto has_quorum = [&](Quorum quorum, std::span<const HostId> hosts, auto predicate) {
     return HasQuorum(quorum, hosts, [&](HostId host) {
       const auto found = search.responses.find(host);
-      return found != search.responses.end() && predicate(found->second) ? Vote::kYes : Vote::kNo;
+      return found != search.responses.end() && predicate(found->second);
     });
   };
   // A read quorum of the voters would know a newer set.

@@ -16,8 +16,6 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
           services_, transmitter_, peers_, log_,
           {.on_merged = [this](bool is_first) { HandleMerge(is_first); },
            .on_caught_up = [this] { HandleCaughtUp(); },
-           .has_no_flows =
-               [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
            .on_clock_change = [this] { lead_.HandleClockChange(); },
            .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); },
            .on_first_epoch = [this] { receiver_.HandleElection(); },
@@ -240,7 +238,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
 }
 
 void StoredCoflows::HandleMembership() {
-  facts_.GetWitnessGroup().HandleMembership();
+  facts_.HandleMembership();
   witness_.HandleMembership();
   follower_.HandleMembership();
   repairer_.HandleMembership();

@@ -97,6 +97,7 @@ class StoredCoflows {
   [[nodiscard]] HistoryStatus GetHistoryStatus() const { return facts_.GetHistoryStatus(); }
 
   void SetDraining(bool is_draining);
+  [[nodiscard]] std::optional<Error> GetDrainError() const { return witness_.GetDrainError(); }
   void ConfirmPeers();
   void PrepareShutdown();
   void AddGauges(NodeMetrics& metrics) const;

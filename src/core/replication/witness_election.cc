@@ -1,0 +1,258 @@
+// How a WitnessGroup finds or starts its history, is elected, and resigns.
+#include "core/replication/witness_group.h"
+
+namespace coflow {
+namespace {
+
+// With ids of 24 bits, an epoch takes 8 bytes.
+constexpr HistoryId kMaxHistoryId = (1 << 24) - 1;
+// Every history that a release before 0.6.0 has started has the id 0. From this epoch on, a set
+// outranks those in the directories of all the others.
+constexpr uint64_t kMinEpochOfHistoryZero = uint64_t{1} << (kHistoryIdShift - 1);
+
+}  // namespace
+
+void WitnessGroup::Start() {
+  former_witnesses_ = table_.GetWitnesses().current.witnesses;
+  table_.DiscardUnreadableFacts();
+  coordination_.ballot.coordinator_id = services_.random();
+  coordination_.witnesses = table_.GetWitnesses();
+  StartSearch();
+  StartHeartbeats();
+}
+
+void WitnessGroup::StartSearch() {
+  search_.emplace(services_, coordination_.transmitter, coordination_.owner, table_.GetWitnesses(),
+                  [this] { ScheduleUpdate(); });
+  for (const HostId host : ListVoters(GetWitnessSet())) search_->QueryHost(host);
+}
+
+bool WitnessGroup::FinishSearch() {
+  if (!search_ || table_.HasConflict()) return false;
+  WitnessSearch& search = *search_;
+  if (search.GetSets().empty()) {
+    // A simulated cluster starts with its handshakes done, and as after `coflow init`.
+    const bool is_initialized =
+        services_.options.get_verified_boot_id && search.HasCandidateQuorum();
+    if (IsOwner() && (search.HasAllResponses() || is_initialized)) StartFirstHistory(search);
+    return false;
+  }
+  const WitnessSet* set = search.FindCurrentSet();
+  if (set != nullptr) {
+    const bool is_new_set = std::exchange(coordination_.witnesses, *set).version != set->version;
+    target_ = set->next.value_or(set->current);
+    if (is_new_set) {
+      for (const HostId host : ListVoters(*set)) search.QueryHost(host);
+    }
+  }
+  const auto names_deputy = [&](const Voters& voters) {
+    const HostId host = services_.options.host;
+    return std::ranges::count(voters.witnesses, host) > 0 &&
+           IsNamedVoter(*set, voters, host,
+                        {.directory_id = table_.GetDirectoryId(),
+                         .has_watermark = table_.GetWatermark() != FactVersion{}});
+  };
+  if (!IsOwner() && (set == nullptr || set->GetHistory() != table_.GetWitnesses().GetHistory() ||
+                     !HoldsForEitherSide(*set, names_deputy))) {
+    Resign();
+    return false;
+  }
+  if (set == nullptr || !HasSearchQuorum(search)) return false;
+  // Until now, `coflow recover` might have needed this table.
+  if (IsOwner() && !IsOwnerNamed()) {
+    table_.RenewDirectoryId();
+    table_.DiscardFacts();
+    table_.ReplaceHistory(*set);
+  }
+  uint64_t& epoch = coordination_.ballot.epoch;
+  epoch = std::max(table_.GetBallot().epoch, set->GetHistory() == 0 ? kMinEpochOfHistoryZero : 0);
+  for (const auto& [host, response] : search.GetResponses()) {
+    if (GetHistoryId(response.ballot.epoch) == set->GetHistory())
+      epoch = std::max(epoch, response.ballot.epoch);
+  }
+  return true;
+}
+
+// Only responses that are later than the replacement of a directory show what that has voted for.
+void WitnessGroup::UpdateSearch() {
+  bool is_needed = false;
+  bool is_outdated = !search_;
+  const auto check_side = [&](const Voters& voters) {
+    if (!IsOwner() || !CanOwnerVote(voters)) return;
+    for (const WitnessLink& link : links_) {
+      if (!link.has_voted || std::ranges::count(voters.witnesses, link.host) == 0 ||
+          IsNamedVoter(GetWitnessSet(), voters, link.host,
+                       {.directory_id = link.directory_id, .has_watermark = link.has_watermark})) {
+        continue;
+      }
+      is_needed = true;
+      const WitnessStateFrame* response = search_ ? search_->FindResponse(link.host) : nullptr;
+      is_outdated |= link.state != WitnessState::kOpening && response != nullptr &&
+                     response->directory_id != link.directory_id;
+    }
+  };
+  check_side(GetWitnessSet().current);
+  if (const std::optional<Voters>& next = GetWitnessSet().next) check_side(*next);
+  if (is_needed && is_outdated) StartSearch();
+  if (!is_needed && state_ == CoordinatorState::kElected) search_.reset();
+}
+
+bool WitnessGroup::StartFirstHistory(const WitnessSearch& search) {
+  Voters voters = search.ChooseFirstVoters();
+  // Formats 1 and 2 have no sets, and their flows must stay readable.
+  const bool has_old_flows = coordination_.log.GetStore().GetLogOrigin().min_format_version <= 2;
+  if (voters.witnesses.empty() && !services_.options.allow_single_copy && !has_old_flows)
+    return false;
+  for (const auto& [host, response] : search.GetResponses()) {
+    if (!response.has_store) storeless_hosts_.insert(host);
+  }
+  voters.directories.push_back({coordination_.owner, table_.GetDirectoryId()});
+  CreateHistory({.current = std::move(voters)});
+  StartElection();
+  ScheduleUpdate();
+  return true;
+}
+
+void WitnessGroup::Suspend() {
+  if (state_ != CoordinatorState::kSearching) SetState(state_, CoordinatorState::kSearching);
+  links_.clear();
+  search_.reset();
+}
+
+// The registrars discard their replicas when they store the set, so the table must be durable.
+void WitnessGroup::StartRecoveredHistory(SupersededHistories superseded) {
+  Suspend();
+  CreateHistory({.current = {.directories = {{coordination_.owner, table_.GetDirectoryId()}}},
+                 .erased_version = kVersionBeforeFirstFact,
+                 .superseded = std::move(superseded)});
+  table_.ReplaceHistory(GetWitnessSet());
+  epoch_ = GetWitnessSet().version.epoch + 1;
+  own_epochs_ = {epoch_};
+  coordination_.log.WaitUntilDurable(0s, [this, history = GetWitnessSet().GetHistory()] {
+    if (state_ != CoordinatorState::kSearching || history != GetWitnessSet().GetHistory()) return;
+    StartElection();
+    ScheduleUpdate();
+  });
+}
+
+void WitnessGroup::CreateHistory(WitnessSet set) {
+  HistoryId history = 0;
+  while (history == 0 || Supersedes(set, history)) history = services_.random() & kMaxHistoryId;
+  set.version = {(uint64_t{history} << kHistoryIdShift) + 1, 0};
+  coordination_.ballot.epoch = set.version.epoch;
+  target_ = set.current;
+  coordination_.witnesses = std::move(set);
+  has_coordinated_ = true;
+}
+
+void WitnessGroup::EnterElectingState() {
+  if (state_ != CoordinatorState::kElecting) SetState(state_, CoordinatorState::kElecting);
+  can_abandon_change_ = false;
+  StartHeartbeats();
+  delegate_.HandleElection();
+}
+
+void WitnessGroup::StartElection() {
+  EnterElectingState();
+  Ballot& ballot = coordination_.ballot;
+  ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
+  for (WitnessLink& link : links_) link.Open(link.needs_session);
+  if (!IsOwner()) return;
+  table_.StoreVote(ballot, GetWitnessSet());
+  coordination_.log.WaitUntilDurable(0s, [this, epoch = ballot.epoch] {
+    durable_epoch_ = epoch;
+    ScheduleUpdate();
+  });
+}
+
+// An owner whose disk is full goes on without it, because its jobs must read and release their
+// flows. Any two read quorums intersect, so the epoch never goes backward.
+void WitnessGroup::FinishElection() {
+  const bool awaits_sync = IsOwner() && durable_epoch_ != GetBallot().epoch &&
+                           !coordination_.log.GetStore().GetWriteError();
+  if (awaits_sync || !HasBallotQuorum()) return;
+  SetState(state_, CoordinatorState::kElected);
+  epoch_ = GetBallot().epoch;
+  has_coordinated_ = IsOwnerNamed();
+  if (!own_epochs_.empty()) own_epochs_.insert(epoch_);
+}
+
+// The ballot still counts where it is stored, but the new voters must store it too.
+void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
+  if (witnesses.version <= GetWitnessSet().version) return;
+  coordination_.witnesses = witnesses;
+  target_ = witnesses.next.value_or(witnesses.current);
+  has_coordinated_ = false;
+  if (witnesses.version.epoch >= GetBallot().epoch) return StartElection();
+  EnterElectingState();
+  if (IsOwner()) table_.StoreVote(GetBallot(), GetWitnessSet());
+  for (WitnessLink& link : links_) link.RequestState();
+}
+
+// What the owner has learned must outlive it, because its next search may end before that host.
+bool WitnessGroup::HandleOtherHistory(const WitnessSet& other) {
+  const HistoryId history = GetWitnessSet().GetHistory();
+  if (!other.Exists() || other.GetHistory() == history) return false;
+  if (Supersedes(GetWitnessSet(), other.GetHistory())) return true;
+  if (Supersedes(other, history)) coordination_.witnesses = other;
+  if (IsOwner()) {
+    if (Supersedes(other, history)) {
+      table_.RenewDirectoryId();
+      table_.DiscardFacts();
+      table_.ReplaceHistory(other);
+    } else {
+      table_.StoreConflict();
+    }
+    coordination_.log.GetStore().RequestSync();
+  }
+  Resign();
+  return true;
+}
+
+void WitnessGroup::Resign() {
+  SetState(state_, CoordinatorState::kResigned);
+  links_.clear();
+  search_.reset();
+  tick_timer_.Stop();
+  delegate_.HandleResignation();
+}
+
+bool WitnessGroup::ResignIfSuperseded(FactVersion version) {
+  if (own_epochs_.empty() || version.epoch < *own_epochs_.begin() ||
+      own_epochs_.contains(version.epoch) ||
+      GetHistoryId(version.epoch) != GetWitnessSet().GetHistory()) {
+    return false;
+  }
+  Resign();
+  return true;
+}
+
+void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
+  WitnessLink* link = FindMutableLink(peer);
+  const bool is_search = search_ && frame.request_id == search_->GetRequestId();
+  if (!is_search && (link == nullptr || frame.request_id != link->request_id)) return;
+  ScheduleUpdate();
+  if (is_search) search_->HandleResponse(peer, frame);
+  if (!frame.has_store) return void(storeless_hosts_.insert(peer));
+  if (state_ != CoordinatorState::kSearching) {
+    if (HandleOtherHistory(frame.witnesses)) return;
+    // A daemon commits before its first watermark. The scan would find that only after the
+    // election, when this one already overwrites the replicas.
+    if (ResignIfSuperseded(frame.watermark) || ResignIfSuperseded({frame.fact_epoch, 0})) return;
+    AdoptSet(frame.witnesses);
+  }
+  if (frame.has_other_coordinator && !IsOwner()) {
+    // The search may have shown that this host is no witness any more.
+    if (const WitnessSet* set = is_search ? search_->FindCurrentSet() : nullptr)
+      coordination_.witnesses = *set;
+    return Resign();
+  }
+  if (is_search || frame.request_id != link->request_id) return;  // Another election has begun.
+  if (frame.ballot != GetBallot()) {
+    coordination_.ballot.epoch = std::max(GetBallot().epoch, frame.ballot.epoch);
+    return StartElection();
+  }
+  if (link->HandleState(frame)) delegate_.HandleSession(*link);
+}
+
+}  // namespace coflow
