@@ -306,7 +306,8 @@ class SeedRun final : private EventSink {
     cluster_.RunFor(2 * (node.copy_retention + node.retry_period));
     CheckOrphans(violations);
     if (cluster_.SumMetrics().orphaned_flows > 0) {
-      recovery_operator_.PruneOrphans();
+      for (uint32_t id = 0; id < scenario_.trace.host_count; ++id)
+        cluster_.GetHost(id).PruneOrphans();
       cluster_.RunFor(2 * node.retry_period);
     }
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
@@ -314,6 +315,10 @@ class SeedRun final : private EventSink {
       SimulatedHost& host = cluster_.GetHost(id);
       const NodeMetrics metrics = host.GetMetrics();
       const StoreMetrics store = host.GetDiskStore()->GetMetrics();
+      // A recovered host keeps one fact for good.
+      const std::set<HostId>& recovered_hosts = recovery_operator_.GetRecoveredHosts();
+      const uint64_t own_marker_count = recovered_hosts.count(id);
+      const uint64_t other_marker_count = recovered_hosts.size() - own_marker_count;
       const std::map<std::string_view, uint64_t> gauges{
           {"lead_coflows", metrics.lead_coflows},
           {"inbound_coflows", metrics.inbound_coflows},
@@ -327,8 +332,9 @@ class SeedRun final : private EventSink {
           {"running_lead_coflows", metrics.running_lead_coflows},
           {"held_copies", metrics.held_copies},
           {"unrepaired_flows", metrics.unrepaired_flows},
-          {"own_facts", metrics.own_facts},
-          {"witness_facts", metrics.witness_facts},
+          {"own_facts", metrics.own_facts - std::min(metrics.own_facts, own_marker_count)},
+          {"witness_facts",
+           metrics.witness_facts - std::min(metrics.witness_facts, other_marker_count)},
           {"catching_up", metrics.catching_up},
           {"lagging_witnesses", metrics.lagging_witnesses},
           // Only the records that describe the replicas of facts are permanent.

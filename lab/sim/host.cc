@@ -302,6 +302,18 @@ void SimulatedHost::SetDraining(bool is_draining) {
   Wake();
 }
 
+void SimulatedHost::PruneOrphans() {
+  while (node_) {
+    const std::vector<OrphanReport> orphans = node_->ListOrphans(GetLocalTime(), std::nullopt);
+    if (orphans.empty()) return;
+    const OrphanReport& first = orphans.front();
+    LogWarning(fmt::format("the operator prunes coflow {} of receiver {}: {}", first.spec.id,
+                           first.id.receiver, GetName(first.cause)));
+    COFLOW_CHECK(node_->PruneOrphans(GetLocalTime(), first.id.key, first.id.receiver));
+    Wake();
+  }
+}
+
 void SimulatedHost::ConfirmPeers() {
   if (!node_) return;
   node_->ConfirmPeers(GetLocalTime());

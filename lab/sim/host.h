@@ -75,6 +75,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void SwapMachine();
   // As `coflow drain` and `coflow undrain`. No effect unless the daemon runs.
   void SetDraining(bool is_draining);
+  // As `coflow orphans prune --all`.
+  void PruneOrphans();
   // As `coflow metrics` does first.
   void ConfirmPeers();
   // The next `read_count` payload reads start, but return only at ResumePayloadReads.

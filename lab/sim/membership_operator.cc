@@ -48,6 +48,7 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional
     expiry = now + MembershipChange::kDrainTimeout;
     host.SetDraining(true);
   }
+  host.PruneOrphans();
   NodeMetrics metrics = host.GetMetrics();
   if (CountDrainWork(metrics) > 0 && now < *expiry) {
     return cluster_.GetQueue().Schedule(now + kDrainPollInterval,

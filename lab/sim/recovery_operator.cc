@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/check.h"
-
 namespace coflow {
 namespace {
 
@@ -80,6 +78,7 @@ void RecoveryOperator::InitializeHost(HostId id) {
 }
 
 void RecoveryOperator::RecoverHost(HostId id) {
+  recovered_hosts_.insert(id);
   const bool assumes_current = !disks_.HasDiskFault(id) && sampler_.DrawIndex(2) == 0;
   const size_t index = disks_.RecordRecovery(id);
   if (options_.sink != nullptr) {
@@ -124,23 +123,6 @@ void RecoveryOperator::ReportRemedies(Violations& violations) const {
     violations.Add("progress",
                    fmt::format("single disk faults needed an operator at {:.3f} s; {}",
                                ToSeconds(remedy.time.time_since_epoch()), remedy.description));
-  }
-}
-
-void RecoveryOperator::PruneOrphans() {
-  for (size_t id = 0; id < hosts_.size(); ++id) {
-    SimulatedHost& host = cluster_.GetHost(id);
-    while (host.IsRunning()) {
-      const std::vector<OrphanReport> orphans =
-          host.GetNode().ListOrphans(host.GetLocalTime(), std::nullopt);
-      if (orphans.empty()) break;
-      const CopyId& first = orphans.front().id;
-      options_.log(fmt::format("operator prunes coflow {} of receiver {} on host {}: {}",
-                               orphans.front().spec.id, first.receiver, id,
-                               GetName(orphans.front().cause)));
-      COFLOW_CHECK(host.GetNode().PruneOrphans(host.GetLocalTime(), first.key, first.receiver));
-      host.Wake();
-    }
   }
 }
 

@@ -27,8 +27,7 @@ class RecoveryOperator {
   [[nodiscard]] size_t GetRemedyCount() const { return remedies_.size(); }
   // Reports each remedy that a healthy cluster needed, unless an early one can have caused that.
   void ReportRemedies(Violations& violations) const;
-  // As `coflow orphans prune` on every host.
-  void PruneOrphans();
+  [[nodiscard]] const std::set<HostId>& GetRecoveredHosts() const { return recovered_hosts_; }
 
  private:
   struct Remedy {
@@ -53,6 +52,7 @@ class RecoveryOperator {
   Sampler sampler_;
   std::vector<HostState> hosts_;
   std::vector<Remedy> remedies_;
+  std::set<HostId> recovered_hosts_;
   Alarm poll_alarm_;
 };
 
