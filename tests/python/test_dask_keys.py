@@ -45,7 +45,7 @@ OBJECT_FORMS: list[Callable[[int], list[Any]]] = [
     lambda index: [index, float(index), numpy.int8(index), decimal.Decimal(index), Color(index)],
     lambda index: [index / 4, fractions.Fraction(index, 4), complex(index / 4)],
     lambda index: [False, -0.0, 0] if index % 2 else [True, numpy.True_, 1.0],
-    lambda index: [10**400 + index, decimal.Decimal(10**400 + index)],
+    lambda index: [10**30 + index, decimal.Decimal(10**30 + index)],
     lambda index: [f"é{index}", numpy.str_(f"é{index}")],
     lambda index: [f"a\0{index}"],
     lambda index: [bytes([255, index])],
@@ -119,6 +119,11 @@ def test_equal_objects_reach_one_partition() -> None:
         outputs = numpy.concatenate([compute_outputs([keys.array], 1009) for keys in partitions])
         codes, _ = pandas.factorize(pandas.concat(partitions).to_numpy())
         assert len(set(zip(codes, outputs))) == len(set(codes)), seed
+
+
+def test_integer_beyond_the_range_of_floats_has_a_partition() -> None:
+    keys = [pandas.array([key], object) for key in (-(10**400), decimal.Decimal("-1e400"))]
+    assert compute_outputs(keys[:1], 1009) == compute_outputs(keys[1:], 1009)
 
 
 def test_equal_keys_of_any_dtypes_reach_one_partition_and_others_are_spread() -> None:
