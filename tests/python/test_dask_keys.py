@@ -42,7 +42,8 @@ def create_time(index: int) -> datetime.datetime:
 
 # Each function gives several forms of one key.
 OBJECT_FORMS: list[Callable[[int], list[Any]]] = [
-    lambda index: [index, float(index), numpy.int8(index), decimal.Decimal(index), Color(index)],
+    lambda index: [index, numpy.float64(index), decimal.Decimal(index), Color(index)],
+    lambda index: [-50 - index, numpy.int8(-50 - index), -50.0 - index],
     lambda index: [index / 4, fractions.Fraction(index, 4), complex(index / 4)],
     lambda index: [False, -0.0, 0] if index % 2 else [True, numpy.True_, 1.0],
     lambda index: [10**30 + index, decimal.Decimal(10**30 + index)],
@@ -164,7 +165,7 @@ def test_merge_of_two_units_has_the_rows_of_pandas() -> None:
 def test_groups_of_mixed_objects_are_those_of_pandas() -> None:
     for seed in range(4):
         generator = random.Random(seed)
-        keys = [create_object_keys(generator, OBJECT_FORMS[:8]) for _ in range(3)]
+        keys = [create_object_keys(generator, OBJECT_FORMS[:9]) for _ in range(3)]
         partitions = create_partitions(keys, "a")
         with coflow.dask.configure_shuffles():
             actual = create_dask_frame(partitions).drop_duplicates("key", split_out=5).compute()
