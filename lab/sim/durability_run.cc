@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "sim/acknowledgement_checker.h"
+#include "sim/frame_format.h"
 #include "sim/recovery_operator.h"
 #include "wire/frame_codec.h"
 
@@ -33,6 +34,7 @@ class DurabilityRun {
         members_(cluster_.GetOptions().host_count) {
     std::iota(members_.begin(), members_.end(), 0);
     target_ = DrawMember();
+    cluster_.GetFabric().SetFilter(std::bind_front(&DurabilityRun::FilterDatagram, this));
     Log(fmt::format("{} hosts; most coflows go to host {}", members_.size(), target_));
   }
 
@@ -122,17 +124,11 @@ class DurabilityRun {
     heal_time_ = kNever;
     std::vector<HostId> ring = members_;
     std::rotate(ring.begin(), std::ranges::find(ring, target_), ring.end());
-    std::set<HostId> isolated_hosts;
     const auto isolate_host = [&](HostId id) {
       Log(fmt::format("host {} is isolated", id));
-      isolated_hosts.insert(id);
+      isolated_hosts_.insert(id);
       ++report_.fault_count;
     };
-    Fabric& fabric = cluster_.GetFabric();
-    fabric.SetFilter([&](const SimulatedDatagram& datagram) {
-      return !isolated_hosts.contains(datagram.source) &&
-             !isolated_hosts.contains(datagram.destination);
-    });
     for (size_t index = 2; index <= kWitnessCount; ++index) {
       if (DrawChance(0.8)) isolate_host(ring[index]);
     }
@@ -149,6 +145,7 @@ class DurabilityRun {
     LoseDisk(target_, /*may_be_undeclared=*/true);
     cluster_.RunFor(ToDuration(sampler_.DrawUniform(0, 12)));
     Log("the isolation ends");
+    isolated_hosts_.clear();
     DelayScans({ring.begin() + static_cast<ptrdiff_t>(1 + sampler_.DrawIndex(ring.size() - 1)),
                 ring.end()});
     cluster_.RunFor(DrawDelay());
@@ -158,15 +155,24 @@ class DurabilityRun {
   // The comparison with the replicas of `hosts` takes seconds, as it does for large tables.
   void DelayScans(const std::set<HostId>& hosts) {
     Log(fmt::format("the scans of hosts {} are delayed", fmt::join(hosts, ", ")));
-    cluster_.GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-      bool has_page = false;
-      DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
-        has_page |= std::is_same_v<Message, WitnessPageFrame>;
-      });
-      return !has_page || !hosts.contains(datagram.source);
-    });
+    slow_scan_hosts_ = hosts;
     cluster_.RunFor(ToDuration(sampler_.DrawUniform(1, 10)));
-    cluster_.GetFabric().SetFilter(nullptr);
+    slow_scan_hosts_.clear();
+  }
+
+  bool FilterDatagram(const SimulatedDatagram& datagram) {
+    bool is_dropped =
+        isolated_hosts_.contains(datagram.source) || isolated_hosts_.contains(datagram.destination);
+    if (slow_scan_hosts_.contains(datagram.source)) {
+      DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+        is_dropped |= std::is_same_v<Message, WitnessPageFrame>;
+      });
+    }
+    if (log_ != nullptr && !is_dropped) {
+      for (const std::string& frame : FormatFrames(datagram.GetPlaintext()))
+        Log(fmt::format("{} > {} {}", datagram.source, datagram.destination, frame));
+    }
+    return !is_dropped;
   }
 
   void FinishRound() {
@@ -364,6 +370,8 @@ class DurabilityRun {
   HostId target_ = 0;
   std::map<HostId, MemoryFileSystem::Snapshot> backups_;
   std::set<HostId> failed_disks_;
+  std::set<HostId> isolated_hosts_;
+  std::set<HostId> slow_scan_hosts_;
 };
 
 }  // namespace

@@ -21,8 +21,9 @@ bool NeedsOperator(HistoryState state) {
 }  // namespace
 
 bool NamesRemedy(const Error& error) {
-  return error.message.find("coflow recover") != std::string::npos ||
-         error.message.find("coflow init") != std::string::npos;
+  return error.code == ErrorCode::kUnavailable &&
+         (error.message.find("coflow recover") != std::string::npos ||
+          error.message.find("coflow init") != std::string::npos);
 }
 
 RecoveryOperator::RecoveryOperator(SimulatedCluster& cluster, DiskHistory& disks,

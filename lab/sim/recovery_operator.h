@@ -56,7 +56,7 @@ class RecoveryOperator {
   Alarm poll_alarm_;
 };
 
-// Whether `error` tells its reader to run `coflow init` or `coflow recover`.
+// Whether `error` says that its request waits for `coflow init` or `coflow recover`.
 bool NamesRemedy(const Error& error);
 
 }  // namespace coflow
