@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/error.h"
 #include "cli/admin.h"
 #include "cli/description.h"
 #include "cli/progress.h"
@@ -65,7 +66,8 @@ class DrainCommand final : public DaemonCommand {
         "undrain` or a restart. It still leads gathers and sends flows. The command waits until\n"
         "running calls, gathers, coflows and Sends have ended, every flow that the host received\n"
         "is released, and other hosts have taken over its second copies and its witness role.\n"
-        "The host can then be removed. The exit status is 11 if work remains at the timeout.\n"
+        "The host can then be removed. The exit status is 11 if work remains at the timeout,\n"
+        "and 8 at once if another host would be left without a witness.\n"
         "Needs root or the daemon's user.");
   }
 
@@ -87,6 +89,10 @@ class DrainCommand final : public DaemonCommand {
       if (!sample) return tl::unexpected(sample.error());
       if (sample->contains("fencing_error"))
         return tl::unexpected(Error{ErrorCode::kUnavailable, sample->at("fencing_error")});
+      if (sample->contains("drain_error")) {
+        return MakeError(ErrorCode::kConflict, "{}. The host keeps draining until `coflow undrain`",
+                         sample->at("drain_error").get<std::string>());
+      }
       work = sample->at("node").get<HeldWork>();
       for (const nlohmann::json& service : sample->at("services")) {
         work.unanswered_calls += service.at("running_calls").get<uint64_t>() +

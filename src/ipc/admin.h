@@ -16,7 +16,8 @@ enum class AdminCommand : uint8_t {
   // {"upper_bounds", "counts"}}.
   // It also has "services": [{"name", "owner_uid", ...}], of which only root and the daemon's user
   // see those of other users; with a data directory, "directory_id" and "detects_restores"; and
-  // "history": {"state", "message", "missing_hosts"} (see HistoryStatus).
+  // "history": {"state", "message", "missing_hosts"} (see HistoryStatus). "fencing_error" and
+  // "drain_error" are present while Node has them.
   kGetInfo,
   // Result: {"hosts": [{"id", "name"}]}. If root or the daemon's user sets the argument
   // "with_configuration", it also has "configuration", the loaded settings as a cluster file, and

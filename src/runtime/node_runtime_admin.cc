@@ -154,6 +154,7 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
     info["directory_id"] = fmt::format("{:016x}", store_->GetDirectoryId());
     info["detects_restores"] = detects_restores_;
   }
+  if (const auto error = node_->GetDrainError()) info["drain_error"] = error->message;
   if (const auto error = node_->GetFencingError()) info["fencing_error"] = error->message;
   for (const auto& [name, histogram] : {std::pair("iteration_seconds", iterations_.GetDurations()),
                                         {"iteration_cpu_seconds", iterations_.GetCpuTimes()}}) {

@@ -74,9 +74,15 @@ TEST_F(CliAdministrationTest, DrainsUntilTheHostHoldsNoWork) {
   EXPECT_THAT(RunOn(2, {"status"}).output, HasSubstr("draining"));
   EXPECT_THAT(StartSend(1, spec, 0, "bytes", {"--to", "host0"}).Wait(), Succeeds());
   EXPECT_THAT(RunOn(2, {"drain"}), Succeeds());
+  EXPECT_THAT(RunOn(2, {"undrain"}), Succeeds());
 
   EXPECT_EQ(RunOn(0, {"drain", "--timeout", "0", "--json"}).ParseJson()["stored_bytes"], 5);
+  EXPECT_THAT(RunOn(0, {"undrain"}), Succeeds());
+  // Only host2 can take over the second copy.
+  cluster_->StopHost(2);
   EXPECT_EQ(RunOn(1, {"drain", "--timeout", "0", "--json"}).ParseJson()["outbound_coflows"], 1);
+  ASSERT_TRUE(cluster_->StartHost(2));
+  EXPECT_THAT(RunOn(1, {"undrain"}), Succeeds());
   EXPECT_THAT(RunOn(0, {"recv", spec, "-o", "out"}), Succeeds());
   for (const HostId host : cluster_->GetHosts()) {
     EXPECT_THAT(RunOn(host, {"drain"}), Succeeds());

@@ -21,6 +21,23 @@ TEST_F(EmbeddedTest, RunsStoredCoflowsAndKeepsThemAcrossARestart) {
   ExpectBytes(coflow);
 }
 
+TEST_F(EmbeddedTest, RecoversARestoredDirectoryThroughItsSocket) {
+  StartEmbeddedCluster(1, true);
+  TestCoflow coflow = CreateCoflow({{0, 0, 0, 100}});
+  OpenCoflow(coflow);
+  SendFlows(coflow);
+  ExpectComplete(coflow);
+  clients_[0].reset();
+  const EmbeddedOptions options = GetEmbeddedOptions(0, true);
+  ASSERT_TRUE(
+      std::filesystem::remove(std::filesystem::path(options.data_directory) / "directory_id"));
+  clients_[0] = Client::StartEmbedded(options).value();
+  ASSERT_TRUE(WaitUntil([&] { return GetMetric(0, "/node/needs_recovery") == 1; }));
+  EXPECT_TRUE(HasError(GetClient(0).Read(coflow.spec), ErrorCode::kUnavailable, "coflow recover"));
+  ASSERT_TRUE(IsOk(ExecuteAdmin(0, AdminCommand::kRecoverHistory, R"({"assume_current": true})")));
+  ExpectBytes(coflow);
+}
+
 TEST_F(EmbeddedTest, RefusesStoredCoflowsWithoutADataDirectory) {
   StartEmbeddedCluster(1);
   const TestCoflow coflow = CreateCoflow({{0, 0, 0, 100}});

@@ -128,6 +128,18 @@ def test_health_fails_while_the_host_is_draining(fetch_page, run_cli):
     assert fetch_page("/other")[0] == 404
 
 
+def test_health_fails_until_a_host_without_a_quorum_is_recovered(cluster, fetch_page, run_cli):
+    for host in (0, 2):
+        cluster.kill_host(host)
+    (cluster.get_data_directory(0) / "directory_id").unlink()
+    cluster.start_host(0)
+    wait_until(lambda: "coflow recover" in fetch_page("/health")[1])
+    assert fetch_page("/health")[0] == 503
+    assert "\ncoflow_needs_recovery 1\n" in fetch_page("/metrics")[1]
+    run_cli("recover")
+    wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
+
+
 @pytest.mark.parametrize("metrics_host", ["::1"])
 def test_metrics_address_may_be_ipv6(fetch_page):
     wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
