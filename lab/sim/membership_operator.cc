@@ -30,17 +30,14 @@ void MembershipOperator::ApplyChange(const MembershipChange& change) {
     case MembershipChange::Kind::kRemove:
       return RemoveHosts(change.hosts);
     case MembershipChange::Kind::kDrainAndRemove:
-      return DrainHosts(change.hosts);
-    case MembershipChange::Kind::kDrainAndRemoveLate: {
-      cluster_.GetHost(change.hosts.front()).SetDraining(true);
-      const Time expiry = cluster_.GetTime() + MembershipChange::kDrainTimeout;
-      return cluster_.GetQueue().Schedule(
-          expiry, [this, &change, expiry] { DrainHosts(change.hosts, expiry); });
-    }
+      return DrainHosts(change.hosts, /*is_late=*/false);
+    case MembershipChange::Kind::kDrainAndRemoveLate:
+      return DrainHosts(change.hosts, /*is_late=*/true);
   }
 }
 
-void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional<Time> expiry) {
+void MembershipOperator::DrainHosts(std::span<const HostId> hosts, bool is_late,
+                                    std::optional<Time> expiry) {
   if (hosts.empty()) return;
   SimulatedHost& host = cluster_.GetHost(hosts.front());
   const Time now = cluster_.GetTime();
@@ -50,9 +47,9 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional
   }
   host.PruneOrphans();
   NodeMetrics metrics = host.GetMetrics();
-  if (CountDrainWork(metrics) > 0 && now < *expiry) {
+  if ((is_late || CountDrainWork(metrics) > 0) && now < *expiry) {
     return cluster_.GetQueue().Schedule(now + kDrainPollInterval,
-                                        [=, this] { DrainHosts(hosts, expiry); });
+                                        [=, this] { DrainHosts(hosts, is_late, expiry); });
   }
   const bool is_drained = CountDrainWork(metrics) == 0;
   // A lost host can leave an owner without facts short of a quorum, until it returns.
@@ -72,7 +69,7 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional
                   scenario_.HasFaultBetween(*expiry - MembershipChange::kDrainTimeout, now));
   const Duration delay =
       is_drained ? Duration{} : RepairLimits{}.host_loss_timeout + scenario_.repair_time;
-  cluster_.GetQueue().Schedule(now + delay, [=, this] { DrainHosts(hosts.subspan(1)); });
+  cluster_.GetQueue().Schedule(now + delay, [=, this] { DrainHosts(hosts.subspan(1), is_late); });
 }
 
 void MembershipOperator::RemoveHosts(const std::vector<HostId>& hosts, bool is_declared) {

@@ -17,8 +17,10 @@ class MembershipOperator {
 
  private:
   void ApplyChange(const MembershipChange& change);
-  // Drains the first of `hosts`, removes it, and goes on with the others.
-  void DrainHosts(std::span<const HostId> hosts, std::optional<Time> expiry = std::nullopt);
+  // Drains the first of `hosts`, removes it, and goes on with the others. With `is_late`, the
+  // removal waits for the drain's timeout.
+  void DrainHosts(std::span<const HostId> hosts, bool is_late,
+                  std::optional<Time> expiry = std::nullopt);
   void RemoveHosts(const std::vector<HostId>& hosts, bool is_declared = true);
 
   SimulatedCluster& cluster_;
