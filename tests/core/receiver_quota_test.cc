@@ -37,6 +37,29 @@ class ReceiverQuotaTest : public ScenarioTest {
   }
 };
 
+TEST_F(ReceiverQuotaTest, LateOfferOfARefusedCoflowLeavesNoEntry) {
+  StartCluster({.max_flow_count = 8});
+  Coflow running = CreateFor(kHeavyUid, 7, 6);
+  Open(running);
+  cluster->RunFor(1s);
+  Coflow coflow = Create(0, {.timeout = 30ms, .flows = MakeFanIn(4, 0, 4)});
+  DropFrames<OfferFrame>(INT_MAX);
+  Open(coflow);
+  const Log send = Send(coflow, coflow.flows[1], 1);
+  // The pending requests keep the view of the coflow beyond the receiver's first entry.
+  for (Duration elapsed{}; elapsed < 300ms; elapsed += 10ms) {
+    GetHost(4).Submit(ReleaseRequest{coflow.spec, {0}});
+    cluster->RunFor(10ms);
+    if (elapsed != 60ms) continue;
+    ASSERT_EQ(GetHost(4).GetMetrics().coflows_refused, 1U);
+    ASSERT_EQ(GetHost(4).GetMetrics().receiving_coflows, 1U);
+    cluster->GetFabric().SetFilter(nullptr);
+  }
+  EXPECT_EQ(GetError(send), ErrorCode::kMissed);
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetHost(4).GetMetrics().receiving_coflows, 1U);
+}
+
 TEST_F(ReceiverQuotaTest, SendsOfUnopenedCoflows) {
   StartCluster({.max_coflow_count = 20});
   for (int index = 0; index < 30; ++index) {

@@ -13,10 +13,11 @@ class SenderMemoryTest : public ScenarioTest {
  protected:
   void SetUp() override { Start({.host_count = 5, .node = {.memory_quota_bytes = kQuotaBytes}}); }
 
-  static SendRequest MakeMemorySend(const Coflow& coflow, const ExpectedFlow& flow) {
+  static SendRequest MakeMemorySend(const Coflow& coflow, const ExpectedFlow& flow,
+                                    uint64_t size = kFlowBytes) {
     SendRequest request =
-        MakeSendRequest(coflow.spec, flow.id, MakeContent(flow.id, kFlowBytes), flow.receiver);
-    const auto payload = MemoryPayload::Allocate(kFlowBytes);
+        MakeSendRequest(coflow.spec, flow.id, MakeContent(flow.id, size), flow.receiver);
+    const auto payload = MemoryPayload::Allocate(size);
     EXPECT_TRUE(request.payload->Read(0, payload->GetMutableBytes()));
     request.payload = payload;
     return request;
@@ -47,6 +48,26 @@ TEST_F(SenderMemoryTest, LocalFlowsDoNotBlockLaterSends) {
   Restart(1);
   cluster->RunFor(1s);
   ExpectCompletion(coflow);
+}
+
+TEST_F(SenderMemoryTest, LargeLocalFlowDoesNotBlockOtherSendsWhileItIsTransferred) {
+  constexpr uint64_t kLargeBytes = 14 * kQuotaBytes;
+  for (const bool restarts : {false, true}) {
+    SetUp();
+    Coflow large = Create(0, {.timeout = 60s, .flows = {{0, 1, 1}}});
+    Open(large);
+    large.sends.push_back(GetHost(1).Submit(MakeMemorySend(large, large.flows[0], kLargeBytes)));
+    cluster->RunFor(300ms);
+    if (restarts) Restart(1);
+    cluster->RunFor(300ms);
+    ExpectOnTime(Launch(0, {.timeout = 200ms, .flows = {{0, 2, 1}}}, 1000));
+    ASSERT_FALSE(large.sends[0]->is_finished);
+    ExpectOnTime(large);
+    // The copy on the sender's own disk is not the second one.
+    EXPECT_EQ(GetHost(1).GetMetrics().held_copy_bytes, 1000U);
+    Restart(1, /*wipe_disk=*/true);
+    EXPECT_THAT(ReadVerified(large, 1, kLargeBytes), testing::SizeIs(1));
+  }
 }
 
 TEST_F(SenderMemoryTest, RecomputableFlowsAreSentAgainFromTheDisk) {

@@ -1,4 +1,5 @@
-// P3 for a retransmission that waits at its sender's port behind a more urgent coflow.
+// P3 for a retransmission that waits at its sender's port behind a more urgent coflow, or whose
+// grant is delayed.
 #include "core/scenario.h"
 
 namespace coflow {
@@ -47,6 +48,43 @@ TEST_F(QueuedResendTest, ResendOfALostDatagramOutlastsTheWait) {
   Coflow coflow = StartTransfers();
   Send(coflow, coflow.flows[1], kFlowBytes);
   ExpectOnTime(coflow);
+}
+
+// A receiver relays no demotion to the sender of a stored flow.
+TEST_F(QueuedResendTest, DelayedGrantOfAStoredFlowReleasesNoBytes) {
+  std::optional<SimulatedDatagram> delayed_grant;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.source == 1 && datagram.has_payload) payload_time = cluster->GetTime();
+    if (delayed_grant || datagram.destination != 1 || !HasFrame<GrantFrame>(datagram)) return true;
+    delayed_grant = datagram;
+    return false;
+  });
+  Coflow coflow = Create(3, {.timeout = 10s, .flows = MakeFanIn(0, 1, 2)});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], kFlowBytes);
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().flows_verified == 1; }));
+  cluster->RunFor(900ms);
+  const Time arrival_time = cluster->GetTime();
+  cluster->GetFabric().Inject(arrival_time, delayed_grant.value());
+  cluster->RunFor(1s);
+  EXPECT_LT(payload_time, arrival_time);
+  Send(coflow, coflow.flows[1], kFlowBytes);
+  ExpectOnTime(coflow);
+}
+
+TEST_F(QueuedResendTest, LostDatagramIsResentAlthoughEveryGrantIsDelayed) {
+  bool is_delaying = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (is_delaying && datagram.destination == 1 && HasFrame<GrantFrame>(datagram)) {
+      cluster->GetFabric().Inject(cluster->GetTime() + 900ms, datagram);
+      return false;
+    }
+    return !HasFrame<DataFrame>(datagram, [](const DataFrame& frame) {
+      return frame.offset + frame.payload.size() == kFlowBytes;
+    }) || std::exchange(is_delaying, true);
+  });
+  ExpectOnTime(Launch(3, {.timeout = 10s, .flows = MakeFanIn(0, 1, 1)}, kFlowBytes));
+  EXPECT_TRUE(is_delaying);
 }
 
 }  // namespace

@@ -60,7 +60,8 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
     log_.WaitUntilDurable(kLazySync,
                           [this, group_key = entry->second.group_key] { ReleaseGroup(group_key); });
   }
-  if (!copy.payload) blobs_.insert(id);
+  // For the scrubber, an id with this host as the receiver is that of a holding's flow.
+  if (!copy.payload && id.receiver != services_.options.host) blobs_.insert(id);
   entry->second = std::move(copy);
 }
 

@@ -160,13 +160,12 @@ bool SentCoflow::SpillFlows(size_t& remaining_count) {
 void SentCoflow::SpillFlow(SentFlow& flow) {
   if (!flow.is_in_memory || !sender_.IsShortOfMemory()) return;
   PayloadRef payload;
-  if (flow.GetReceiver() == services_.options.host) {
+  if (flow.GetReceiver() == services_.options.host)
     payload = sender_.find_received_payload_(GetKey(), flow.GetAttempt());
-  } else if (IsCopied(flow)) {
+  if (!payload && sender_.copies_.GetState(flow.GetCopyId()) == CopyState::kSynced)
     payload = sender_.copies_.FindPayload(flow.GetCopyId());
-  } else if (!flow.has_copy_ended && !IsOver()) {
-    // The copy of a recomputable flow lasts only as long as its Send.
-    if (spec.recomputable) ReserveCopy(flow);
+  if (!payload && !flow.has_copy_ended && !IsOver()) {
+    if (HasTemporaryCopy(flow)) ReserveCopy(flow);
     ExtendCopy(flow, flow.GetSize());
   }
   if (!payload) return;
@@ -183,7 +182,8 @@ void SentCoflow::ReserveCopy(SentFlow& flow) {
 }
 
 bool SentCoflow::IsCopied(const SentFlow& flow) const {
-  return sender_.copies_.GetState(flow.GetCopyId()) == CopyState::kSynced;
+  return flow.GetReceiver() != services_.options.host &&
+         sender_.copies_.GetState(flow.GetCopyId()) == CopyState::kSynced;
 }
 
 void SentCoflow::ExtendCopy(SentFlow& flow, uint64_t granted_size) {
@@ -575,7 +575,7 @@ void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_c
   sender_.copy_writer_.CancelCopy(flow.GetCopyId());
   sender_.copies_.CancelReservation(flow.GetCopyId());
   EraseMovedCopies(flow);
-  if (!keeps_copy || spec.recomputable) sender_.copies_.EraseCopy(flow.GetCopyId());
+  if (!keeps_copy || HasTemporaryCopy(flow)) sender_.copies_.EraseCopy(flow.GetCopyId());
   if (MonitorsReceivers()) sender_.receiver_monitor_.RemoveHost(flow.GetReceiver());
   sender_.flow_counts_.Remove(spec.owner_uid);
   total_size_ -= flow.GetSize();

@@ -128,7 +128,12 @@ class SentCoflow final : public OutboundGroup {
   void ReserveCopy(SentFlow& flow);
   void EraseMovedCopies(const SentFlow& flow);
   void ConfirmCopy(SentFlow& flow);
+  // Whether this host has synced a second copy.
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
+  // Whether only SpillFlow copies the flow on this host. That copy ends with the Send.
+  [[nodiscard]] bool HasTemporaryCopy(const SentFlow& flow) const {
+    return spec.recomputable || flow.GetReceiver() == services_.options.host;
+  }
   // If memory is short, replaces a source in memory with the same bytes on this host's disk, or
   // starts to write them.
   void SpillFlow(SentFlow& flow);
