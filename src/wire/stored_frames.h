@@ -461,10 +461,13 @@ struct ObsoleteCopiesFrame : HeldCopiesFrame {};
 struct CopyTombstonesFrame {
   std::vector<CoflowKey> keys;
   bool is_ack = false;
+  // Set if a draining holder instead asks the destination to keep the tombstones for this receiver.
+  std::optional<HostId> receiver;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(keys, is_ack);
+    if (Codec::kIsDecoder || receiver) SerializeTrailingFields(codec, receiver);
   }
 };
 

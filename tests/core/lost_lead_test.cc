@@ -44,6 +44,32 @@ TEST_F(LostLeadTest, ReceiverLearnsOfTheSuccessFromTheWitnesses) {
   }
 }
 
+// `coflow prune` releases the coflows that a listing with a minimum age returns.
+TEST_F(LostLeadTest, PruneFreesEveryKindOfHoldingOfARemovedLead) {
+  for (int variant = 0; variant < 48; ++variant) {
+    SCOPED_TRACE(variant);
+    const bool is_sealed = (variant & 1) != 0;
+    Start({.host_count = 8, .node = {.missed_retention = 1h}});
+    coflow = Create(0, {.timeout = (variant & 2) != 0 ? 1h : 900ms,
+                        .finish_late = (variant & 4) != 0,
+                        .flows = {{0, receiver, 1}, {1, is_sealed ? HostId{1} : receiver, 2}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], kFlowSize);
+    cluster->RunFor(500ms);
+    GetHost(0).Kill();
+    if (variant / 16 == 1) Restart(receiver);
+    cluster->RunFor(10s);
+    GetHost(receiver).SetDraining((variant & 8) != 0);
+    cluster->SetMembers({0}, /*is_member=*/false);
+    if (variant / 16 == 2) Restart(receiver);
+    cluster->RunFor(3 * cluster->GetOptions().node.outcome_timeout);
+    const Log list = GetHost(receiver).Submit(ListRequest{{.min_age = 0s}});
+    ASSERT_THAT(Finish(list).GetLast<ReportList>()->reports, testing::SizeIs(1));
+    EXPECT_EQ(GetError(GetHost(receiver).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+    EXPECT_EQ(GetHost(receiver).GetMetrics().inbound_coflows, 0U);
+  }
+}
+
 TEST_F(LostLeadTest, RetentionStartsWithoutARead) {
   SyncFirstFlow(900ms, /*retention=*/10s);
   CompleteAndLoseLead();

@@ -294,6 +294,21 @@ TEST_F(OrphanTest, CopiesOfARemovedReceiverAreOrphansUntilItReturns) {
   EXPECT_TRUE(IsReadable(coflow));
 }
 
+TEST_F(OrphanTest, ReceiverThatReturnsLongAfterItsRemovalErasesNothing) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  cluster->RunFor(5s);
+  GetHost(0).Kill();
+  cluster->SetMembers({0}, false);
+  cluster->RunFor(2 * cluster->GetOptions().node.copy_retention);
+  cluster->SetMembers({0}, true);
+  cluster->RunFor(10s);
+  Restart(sender);
+  StartHosts({0});
+  cluster->RunFor(10min);
+  ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
+  ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
 TEST_F(OrphanTest, DrainHandsOverTheCopiesOfARemovedReceiver) {
   const Coflow coflow = StoreFlows(1, kFlowBytes);
   RemoveHosts({0});
@@ -340,17 +355,23 @@ TEST_F(OrphanTest, SuspendedHoldingEndsWithTheRetentionOrTheRelease) {
   }
 }
 
-TEST_F(OrphanTest, BackupFromBeforeAReleaseLeavesNoOrphan) {
-  const Coflow coflow = StoreFlows(1, kFlowBytes);
-  cluster->RunFor(5s);
-  const MemoryFileSystem::Snapshot backup = GetHost(0).GetFileSystem().TakeSnapshot();
-  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
-  cluster->RunFor(3 * cluster->GetOptions().node.retry_period);
-  GetHost(0).Kill();
-  GetHost(0).RestoreDisk(backup, RestoreKind::kFiles);
-  StartHosts({0});
-  cluster->RunFor(120s);
-  ExpectNothingStored();
+TEST_F(OrphanTest, BackupFromBeforeAReleaseLeavesOrphansOnlyIfItIsUndeclared) {
+  for (const RestoreKind kind : {RestoreKind::kFiles, RestoreKind::kUndeclaredBlocks}) {
+    StartWithOptions({});
+    const Coflow coflow = StoreFlows(1, kFlowBytes);
+    cluster->RunFor(5s);
+    const MemoryFileSystem::Snapshot backup = GetHost(0).GetFileSystem().TakeSnapshot();
+    ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+    cluster->RunFor(3 * cluster->GetOptions().node.retry_period);
+    GetHost(0).Kill();
+    GetHost(0).RestoreDisk(backup, kind);
+    StartHosts({0});
+    cluster->RunFor(120s);
+    EXPECT_FALSE(IsReadable(coflow));
+    EXPECT_EQ(PruneOrphans(0, coflow), kind == RestoreKind::kUndeclaredBlocks);
+    cluster->RunFor(1s);
+    ExpectNothingStored();
+  }
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ TEST_F(PromiseTest, OldDiskKeepsOnlyUnreleasedCoflows) {
   cluster->RunFor(2h);
   ASSERT_EQ(cluster->SumMetrics().held_copies, 3U);
   GetHost(1).Kill();
-  GetHost(1).GetFileSystem().Restore(snapshot);
+  GetHost(1).RestoreDisk(snapshot, RestoreKind::kFiles);
   ASSERT_TRUE(GetHost(1).Start());
   ASSERT_EQ(GetHost(1).GetMetrics().inbound_coflows, 3U);
   cluster->RunFor(15s);

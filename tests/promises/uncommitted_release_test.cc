@@ -84,6 +84,21 @@ TEST_F(PendingReleaseLossTest, TombstoneEndsWithTheCommit) {
   ExpectNoTombstones();
 }
 
+TEST_F(PendingReleaseLossTest, DrainingHolderHandsOverTheTombstoneOfASilentReceiver) {
+  const Coflow coflow = ReleaseWithoutCommit(kFlowBytes, /*is_holder_full=*/false);
+  LoseHost(0);
+  HealFaults();
+  GetHost(sender).SetDraining(true);
+  ASSERT_TRUE(
+      cluster->RunUntil([&] { return CountDrainWork(GetHost(sender).GetMetrics()) == 0; }, 60s));
+  RemoveHosts({sender});
+  StartHosts({0});
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
+  cluster->RunFor(10s);
+  EXPECT_EQ(cluster->SumMetrics().required_copies, 0U);
+  EXPECT_EQ(GetHost(0).GetMetrics().flows_lost, 0U);
+}
+
 TEST_F(PendingReleaseLossTest, TombstoneDoesNotReleaseIntactFlows) {
   const Coflow coflow = ReleaseWithoutCommit(kFlowBytes, /*is_holder_full=*/false);
   RestoreReceiver(unreleased_disk);

@@ -50,10 +50,12 @@ void CopyStore::SendHeldCopies(HostId receiver) {
   transmitter_.Post(receiver, frame);
 }
 
-// The declaration may be a mistake, and can be undone.
+// The declaration may be a mistake, and can be undone. By then the receiver's witnesses may have
+// erased its manifests.
 void CopyStore::ApplyRemoval(CoflowKey key, HostId receiver) {
   const auto orphan = orphans_.GetEntries().find({key, receiver});
   if (services_.options.membership->IsRemoved(receiver)) {
+    if (IsInCurrentGeneration(key, receiver)) continuity_.EndGeneration(receiver);
     MarkOrphaned(key, receiver, OrphanCause::kReceiverRemoved);
   } else if (orphan != orphans_.GetEntries().end() &&
              orphan->second.cause == OrphanCause::kReceiverRemoved) {
@@ -86,7 +88,7 @@ bool CopyStore::ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame)
     if (set == nullptr || set->change_time >= frame.time || count >= kSliceSize) continue;
     const bool is_pending = (frame.pending_release_mask & bit) != 0;
     const bool is_released = is_pending || (frame.evidence.release_mask & bit) != 0;
-    // A copy for this host itself is from release 0.3.0 or earlier, and duplicates a holding.
+    // A copy for this host itself is no second copy; see SentCoflow::HasTemporaryCopy.
     if (is_released || receiver == services_.options.host ||
         ((frame.evidence.orphan_mask & bit) == 0 && IsInCurrentGeneration(key, receiver))) {
       count += EraseSetSlice(key, receiver, kSliceSize - count, /*needs_tombstones=*/is_pending);

@@ -44,7 +44,7 @@ class CopyStore {
 
   // `monitor` monitors the receivers of idle copies. `is_sending` says whether this host still has
   // Sends or reports of a coflow, of which its receivers may not know yet.
-  CopyStore(NodeServices& services, Transmitter& transmitter, const Peers& peers, LogWriter& log,
+  CopyStore(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
             PeerMonitor& monitor, OrphanTable& orphans, std::function<bool(CoflowKey)> is_sending)
       : services_(services),
         transmitter_(transmitter),
@@ -214,13 +214,13 @@ class CopyStore {
 
   NodeServices& services_;
   Transmitter& transmitter_;
-  const Peers& peers_;
+  Peers& peers_;
   LogWriter& log_;
   PeerMonitor& monitor_;
   OrphanTable& orphans_;
   std::function<bool(CoflowKey)> is_sending_;
   ReceiverContinuity continuity_{services_, peers_, log_};
-  CopyTombstones tombstones_{services_, transmitter_, log_};
+  CopyTombstones tombstones_{services_, transmitter_, peers_, log_};
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;
   absl::btree_set<std::pair<HostId, CoflowKey>> keys_by_receiver_;  // Of `sets_`.
   absl::btree_set<CopyId> blobs_;

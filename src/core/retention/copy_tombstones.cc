@@ -1,5 +1,7 @@
 #include "core/retention/copy_tombstones.h"
 
+#include "core/status/peer_monitor.h"
+
 namespace coflow {
 namespace {
 
@@ -18,9 +20,19 @@ void CopyTombstones::LogTombstone(const CopyTombstoneRecord& record, uint64_t gr
     log_.AppendRecord(MakeGroup(group_key, GroupKind::kCopyTombstone), record);
 }
 
-void CopyTombstones::HandleAck(HostId receiver, const CopyTombstonesFrame& frame) {
-  const auto found = receivers_.find(receiver);
-  if (found == receivers_.end()) return;
+void CopyTombstones::HandleHandover(HostId peer, const CopyTombstonesFrame& frame) {
+  const HostId receiver = *frame.receiver;
+  if (is_draining_ || log_.GetStore().GetFlowWriteError()) return;
+  for (const CoflowKey key : frame.keys)
+    LogTombstone({receiver, key}, ComputeFingerprint(receiver, key));
+  log_.WaitUntilDurable(0s, [this, peer, ack = CopyTombstonesFrame{frame.keys, true, receiver}] {
+    if (!is_draining_) transmitter_.Post(peer, ack);
+  });
+}
+
+void CopyTombstones::HandleAck(HostId peer, const CopyTombstonesFrame& frame) {
+  const auto found = receivers_.find(frame.receiver.value_or(peer));
+  if (found == receivers_.end() || (frame.receiver && !is_draining_)) return;
   for (const CoflowKey key : frame.keys) {
     if (const auto entry = found->second.group_keys.extract(key)) DropGroups(entry.mapped());
   }
@@ -52,7 +64,20 @@ void CopyTombstones::SendReports() {
   if (!receivers_.empty()) timer_.Set(services_.now + kTombstoneReportInterval);
 }
 
+HostId CopyTombstones::ChooseDestination(HostId receiver) {
+  if (!is_draining_ ||
+      services_.now < peers_.GetLastHeardTime(receiver) + GetRepairDelay(services_)) {
+    return receiver;
+  }
+  // Release 0.6.0 names no directory, and would take the tombstones for its own.
+  for (const HostId host : peers_.ChooseHosts(services_.random(), kWitnessCount + kSpareCount)) {
+    if (host != receiver && peers_.GetDirectoryId(host) != 0) return host;
+  }
+  return receiver;
+}
+
 void CopyTombstones::SendSlice(HostId receiver, ReceiverTombstones& tombstones) {
+  const HostId destination = ChooseDestination(receiver);
   const auto& group_keys = tombstones.group_keys;
   auto entry = group_keys.lower_bound(tombstones.next_key);
   CopyTombstonesFrame frame;
@@ -60,8 +85,11 @@ void CopyTombstones::SendSlice(HostId receiver, ReceiverTombstones& tombstones) 
     if (entry == group_keys.end()) entry = group_keys.begin();
     frame.keys.push_back(entry->first);
     tombstones.next_key = entry->first + 1;
-    if (key_count == 0 || frame.keys.size() == kKeysPerTombstoneReport)
-      transmitter_.Post(receiver, std::exchange(frame, {}));
+    if (key_count > 0 && frame.keys.size() < kKeysPerTombstoneReport) continue;
+    transmitter_.Post(receiver, frame);
+    if (destination != receiver)
+      transmitter_.Post(destination, CopyTombstonesFrame{frame.keys, /*is_ack=*/false, receiver});
+    frame.keys.clear();
   }
 }
 

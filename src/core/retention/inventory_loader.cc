@@ -106,18 +106,21 @@ void InventoryLoader::LoadSlice() {
   on_recovered_();
 }
 
-// Within its history, only a release or a new list ends a sealed manifest. Without one, only a
-// directory that was never restored shows that there has been none.
-bool InventoryLoader::MayHaveLostManifest(CoflowKey key) const {
+bool InventoryLoader::MayHaveLostManifest(CoflowKey key, bool has_fact) const {
   const auto origin = origins_.find(key);
   if (origin == origins_.end()) return false;
   const auto& [first_sequence, manifest_history] = origin->second;
-  if (!manifest_history) return inventory_.incarnations_.IsInherited(first_sequence);
-  return *manifest_history != inventory_.facts_.GetWitnessGroup().GetWitnessSet().GetHistory();
+  const bool is_inherited = inventory_.incarnations_.IsInherited(first_sequence);
+  // Only a directory that was never restored shows that there has been no manifest.
+  if (!manifest_history) return is_inherited;
+  if (*manifest_history != inventory_.facts_.GetWitnessGroup().GetWitnessSet().GetHistory())
+    return true;
+  // The witnesses of a removed host erase its manifests, and so does a release. But the release
+  // would be in this log, unless the directory is from before it.
+  return !is_inherited && !has_fact;
 }
 
 void InventoryLoader::SuspendHolding(Holding& holding) {
-  holding.is_orphaned |= MayHaveLostManifest(holding.key);
   SetState(holding.state, HoldingState::kSuspended);
   holding.manifest->StopMonitoring();
   holding.missing_flows.reset();
@@ -165,6 +168,7 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     } else if (holding->assigned_flow_count == 0 && holding->quarantine == Quarantine::kNone) {
       facts.EraseFacts(key, FactKind::kReceiver);
     }
+    holding->is_orphaned |= MayHaveLostManifest(key, fact.has_value());
     SuspendHolding(*holding);
     return true;
   }

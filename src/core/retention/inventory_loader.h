@@ -45,7 +45,7 @@ class InventoryLoader {
     std::optional<HistoryId> manifest_history;  // Of its sealed manifest.
   };
 
-  [[nodiscard]] bool MayHaveLostManifest(CoflowKey key) const;
+  [[nodiscard]] bool MayHaveLostManifest(CoflowKey key, bool has_fact) const;
   void LoadSlice();
   // Returns false if the holding needs another slice.
   bool LoadHolding(CoflowKey key);

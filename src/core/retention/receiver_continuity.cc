@@ -71,7 +71,7 @@ void ReceiverContinuity::HandleResponse(HostId receiver, const ObsoleteCopiesFra
   if (evidence.is_rolled_back && !ListEarlierPositions(receiver).empty()) {
     services_.environment.LogWarning(fmt::format(
         "the log of host {} lacks records that it had synced; its disk was rolled back", receiver));
-    StartGeneration(receiver, UpdateEntry(receiver));
+    EndGeneration(receiver);
   }
   if (evidence.log_sequence == 0) return;
   if (Entry& entry = UpdateEntry(receiver); entry.import_time < frame.time) {

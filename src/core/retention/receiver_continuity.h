@@ -24,6 +24,7 @@ class ReceiverContinuity {
 
   // Never 0.
   uint32_t GetGeneration(HostId receiver) { return UpdateEntry(receiver).record.generation; }
+  void EndGeneration(HostId receiver) { StartGeneration(receiver, UpdateEntry(receiver)); }
   // The current incarnation of `receiver` has synced its log up to `sequence`, unless that is 0.
   void AddPosition(HostId receiver, LogSequence sequence);
   // Those that the current incarnation has yet to find in its log.

@@ -316,6 +316,7 @@ void StoredCoflows::SetDraining(bool is_draining) {
   facts_.SetDraining(is_draining);
   mirror_.SetDraining(is_draining);
   handover_.SetDraining(is_draining);
+  copies_.GetTombstones().SetDraining(is_draining);
   AnswerHeartbeatsIfDrained();
 }
 

@@ -213,6 +213,7 @@ void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyTombstonesFrame& frame) {
   if (frame.is_ack) return copies_.GetTombstones().HandleAck(peer, frame);
+  if (frame.receiver) return copies_.GetTombstones().HandleHandover(peer, frame);
   CopyTombstonesFrame ack{.is_ack = true};
   for (const CoflowKey key : frame.keys) {
     if (release_adopter_.AdoptTombstone(key)) ack.keys.push_back(key);
