@@ -39,8 +39,9 @@ struct GatherRequest {
   std::optional<SheddingRank> shedding_rank;
   bool is_hedge = false;        // It is nested in a hedge, so all of its calls are hedges.
   uint64_t parent_call_id = 0;  // The ServiceCall that it is nested in, or 0.
-  // The node sets it; see RequestBody.
+  // The node sets these two; see RequestBody.
   uint32_t sibling_count = 1;
+  bool is_failover = false;
   // For how long results currently wait for the client and its callbacks; see `report_time`.
   Duration callback_delay{};
 };
@@ -178,6 +179,8 @@ struct ServiceReport {
   uint32_t worker_count = 0;
   uint32_t running_count = 0;  // The calls that hold a worker.
   uint32_t queued_count = 0;
+  bool is_stalled = false;       // All workers are busy, and none has finished for unusually long.
+  bool is_outlier = false;       // Leads avoid it, because it is stalled, slow or failing.
   Duration mean_handler_time{};  // Of recent calls, as is the next.
   Duration mean_queue_time{};
   // Of every call that has reached a worker.

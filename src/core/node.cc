@@ -41,7 +41,10 @@ struct Node::Impl {
                             : RefuseStoredFrame(transmitter, peer, frame);
     };
     const Overloaded handle_frame{
-        [&](const PingFrame& frame) { peers.HandlePing(origin, frame); },
+        [&](const PingFrame& frame) {
+          peers.HandlePing(origin, frame);
+          gathers.RecordPing();
+        },
         [&](const PongFrame& frame) {
           peers.HandlePong(origin, frame);
           ports.HandlePong(frame);
@@ -189,6 +192,7 @@ void Node::NoteBusyTime(Duration time) { impl_->ports.NoteBusyTime(time); }
 void Node::NoteSocketDelay(Time now, Duration delay) {
   impl_->services.now = now;
   impl_->services.socket_delay = delay;
+  impl_->services.datagram_time = now;
 }
 
 void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership) {

@@ -22,6 +22,6 @@ using Frame =
                  WitnessWriteFrame, WitnessAckFrame, WitnessScanFrame, WitnessPageFrame,
                  WitnessNoticeFrame, CopyLossFrame, HandlerOverrunFrame, CopyHandoverFrame,
                  CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame,
-                 LegacyCopiesFrame, ShutdownFrame, CopyTombstonesFrame>;
+                 LegacyCopiesFrame, ShutdownFrame, CopyTombstonesFrame, OutlierFrame>;
 
 }  // namespace coflow

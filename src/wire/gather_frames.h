@@ -104,12 +104,23 @@ struct RequestBody {
   // What the network and the hosts have added to the slowest response of the lead's recent gathers.
   uint32_t reply_delay_us = 0;
   std::optional<PayloadOffer> offer;  // Absent if `payload` is the whole request.
+  // A call that has not ended this long after its arrival is acknowledged. It is 0, and the next
+  // three fields are absent, if the lead or the relay lacks Capability::kHostHealth.
+  uint32_t ack_delay_us = 0;
+  // The delay that the network and the hosts add to few of the lead's responses.
+  uint32_t usual_delay_us = 0;
+  // Bit i is set if the frame's target i may be declined, because it has another replica.
+  uint64_t declinable_targets = 0;
+  bool is_failover = false;  // Another replica has failed this call, or one that it is nested in.
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, cost,
           sibling_count, shedding_rank, reply_delay_us, offer);
+    if (Codec::kIsDecoder || ack_delay_us > 0) {
+      SerializeTrailingFields(codec, ack_delay_us, usual_delay_us, declinable_targets, is_failover);
+    }
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
                   timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&
@@ -196,6 +207,9 @@ enum class CallProgress : uint8_t {
   kQueued,   // The reply waits for its turn at the egress port, or for a GrantFrame.
   kFailed,
   kWaiting,  // The call waits for a worker.
+  // Only a lead with Capability::kHostHealth gets the next two.
+  kDeclined,  // The host cannot start the call in time, and has forgotten it.
+  kRepeated,  // The reply that follows had been sent before the retry arrived.
 };
 
 // Sender to lead: the response for a call that has no reply.
@@ -206,14 +220,27 @@ struct CallProgressFrame {
   ErrorCode error_code = ErrorCode::kInternal;  // These two are present only for kFailed.
   Bytes error_message;
   bool is_port_uncontended = false;  // For kQueued: the reply waits for no other coflow.
+  bool has_crashed = false;          // For kFailed: the handler's process died with the call.
+  uint32_t remaining_time_us = 0;    // For kRunning and kWaiting: few such calls need longer.
+  bool is_acknowledgement = false;   // For those two and kQueued: no retry has asked for the frame.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, progress);
     if (progress == CallProgress::kFailed) codec(error_code, error_message);
-    if (progress == CallProgress::kQueued) SerializeTrailingFields(codec, is_port_uncontended);
-    codec.Require(progress <= CallProgress::kWaiting && error_code >= ErrorCode::kInvalidArgument &&
-                  error_code <= ErrorCode::kInternal &&
+    if (progress == CallProgress::kQueued) {
+      SerializeTrailingFields(codec, is_port_uncontended);
+      if (Codec::kIsDecoder || is_acknowledgement)
+        SerializeTrailingFields(codec, is_acknowledgement);
+    }
+    if (progress == CallProgress::kFailed && (Codec::kIsDecoder || has_crashed))
+      SerializeTrailingFields(codec, has_crashed);
+    if ((progress == CallProgress::kRunning || progress == CallProgress::kWaiting) &&
+        (Codec::kIsDecoder || remaining_time_us > 0 || is_acknowledgement)) {
+      SerializeTrailingFields(codec, remaining_time_us, is_acknowledgement);
+    }
+    codec.Require(progress <= CallProgress::kRepeated &&
+                  error_code >= ErrorCode::kInvalidArgument && error_code <= ErrorCode::kInternal &&
                   error_message.size() <= kMaxShardErrorBytes);
   }
 };
@@ -229,12 +256,16 @@ struct GatherStatusFrame {
   HandlerCost cost;
   Time issue_time;                // On the lead's clock.
   bool is_caller_paused = false;  // The lead grants nothing until its caller reads again.
+  // With kMissed, unless it is 0: another replica's handler has answered the call in this time.
+  uint32_t rival_time_us = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(gather, status, cost, issue_time);
     SerializeTargets(codec, targets);
-    if (Codec::kIsDecoder || is_caller_paused) SerializeTrailingFields(codec, is_caller_paused);
+    if (Codec::kIsDecoder || is_caller_paused || rival_time_us > 0)
+      SerializeTrailingFields(codec, is_caller_paused);
+    if (Codec::kIsDecoder || rival_time_us > 0) SerializeTrailingFields(codec, rival_time_us);
     codec.Require(status <= Status::kDemoted || status == Status::kMissed);
   }
 };
@@ -271,6 +302,46 @@ struct HandlerOverrunFrame {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, handler_time_us);
+  }
+};
+
+// Evidence that a host, or one service on it, is much later than its peers.
+struct OutlierRecord {
+  HostId host = kUnknownHost;
+  std::optional<uint64_t> service;  // A hash of its owner and name. Absent for the whole host.
+  // The one lead that says so. Absent if the host itself does, or leads in three racks.
+  std::optional<HostId> witness;
+  uint16_t age_ms = 0;    // Of the evidence, at the frame's `sent_time`.
+  uint16_t delay_ms = 0;  // By how much it is late; 0 if it does not answer, or only with errors.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    bool has_service = service.has_value();
+    bool has_witness = witness.has_value();
+    SerializeFlags(codec, has_service, has_witness);
+    codec(host, age_ms, delay_ms);
+    if (has_service) codec(Fixed64{service ? *service : service.emplace()});
+    if (has_witness) codec(witness ? *witness : witness.emplace());
+  }
+};
+
+inline constexpr size_t kMaxOutlierRecordCount = 64;
+// Upper bounds on the encoded sizes of an OutlierFrame without records, and of a record.
+inline constexpr size_t kMaxOutlierHeaderBytes = 14;
+inline constexpr size_t kMaxOutlierRecordBytes = 20;
+
+// Any host to any other, in a datagram that is sent anyway: a part of its OutlierTable.
+struct OutlierFrame {
+  Time sent_time;
+  absl::InlinedVector<OutlierRecord, kMaxOutlierRecordCount> records;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    size_t count = records.size();
+    codec(sent_time, count);
+    codec.Require(count <= kMaxOutlierRecordCount);
+    if constexpr (Codec::kIsDecoder) records.resize(std::min(count, kMaxOutlierRecordCount));
+    for (OutlierRecord& record : records) codec(record);
   }
 };
 

@@ -76,6 +76,11 @@ struct Call {
   Status status = Status::kPending;  // The latest that any frame has shown.
   SpareReason spare_reason = SpareReason::kNone;
   uint8_t retry_count = 0;
+  bool is_declinable = false;  // These two are those of the RequestBody.
+  bool is_failover = false;
+  bool has_crashed = false;         // See CallProgressFrame.
+  Time ack_time = kNever;           // When it is acknowledged, unless its reply has left by then.
+  Time response_time;               // When the lead was last sent a response.
   Time pause_expiry = Time::min();  // Until then the gather's caller counts as paused.
   uint32_t min_announced_size = 0;  // See RequestFrame.
   InitialGrant grant;

@@ -10,7 +10,7 @@ namespace coflow {
 namespace {
 
 // An upper bound on the encoded size of a CallProgressFrame, without its message.
-constexpr size_t kMaxErrorHeaderBytes = 17;
+constexpr size_t kMaxErrorHeaderBytes = 18;
 // The memory of a call's entries in the tables of this class and of MessageSender.
 constexpr uint64_t kCallOverheadBytes = 2048;
 // The allocator's size classes, or a container's spare capacity, add up to a quarter to a payload.
@@ -28,6 +28,8 @@ constexpr Duration kMinCheckedTimeLeft = 1s;
 constexpr uint32_t kChecksBeforeReport = 4;
 constexpr size_t kMaxChecksPerTimeout = 1024;
 constexpr Duration kMinCheckInterval = 10ms;
+// Such a reply passes the smallest path MTU, so its loss says nothing about that.
+constexpr size_t kMaxSmallReplyBytes = 256;
 
 uint64_t EstimateMemoryBytes(const PayloadRef& payload) {
   return payload ? static_cast<uint64_t>(kPayloadMemoryFactor * payload->GetSize()) : 0;
@@ -35,12 +37,14 @@ uint64_t EstimateMemoryBytes(const PayloadRef& payload) {
 
 }  // namespace
 
-CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender)
+CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender,
+                       OutlierTable& outliers, SocketHealth& socket_health)
     : ports_(ports),
       services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       router_(router),
-      service_table_(services_),
+      socket_health_(socket_health),
+      service_table_(services_, outliers),
       sender_(sender),
       // A client that outlives this node must not answer a later node's call by mistake.
       last_call_id_(services_.options.boot_id / 2),
@@ -69,6 +73,7 @@ void CallServer::Retire(RequestHandle handle) {
 void CallServer::FailCalls(const std::vector<Call*>& calls, std::string_view reason) {
   for (Call* call : calls) {
     const bool has_run = call->state == CallState::kRunning;
+    call->has_crashed = has_run;
     FailCall(*call, {ErrorCode::kUnavailable,
                      fmt::format("{} on host {}", reason, services_.options.host)});
     // The service's next process may take a call that no handler has seen.
@@ -96,6 +101,10 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     ++services_.metrics.stale_datagrams;
     return;
   }
+  // A payload that has just arrived whole, or a frame of this host, is not from the socket.
+  const bool is_read_late = frame.body && frame.body->ack_delay_us > 0 && !payload &&
+                            peer != services_.options.host &&
+                            socket_health_.RecordRequest(frame.body->usual_delay_us * 1us);
   const Time grant_expiry =
       ComputeGrantExpiry(ports_, gather.lead, gather.lead_boot_id, frame.issue_time);
   // Only a delay that no slew of a clock can explain may shorten the deadline.
@@ -119,10 +128,11 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   const bool is_relay = download && peer == gather.lead;
   const bool is_large = payload != nullptr;
   if (is_relay && !is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
-  for (const auto [host, shard_index] : frame.targets) {
+  for (size_t index = 0; index < frame.targets.size(); ++index) {
+    const auto [host, shard_index] = frame.targets[index];
     if (host != services_.options.host) continue;
     if (download) {
-      HandleTarget(frame, shard_index, grant_expiry, deadline, payload);
+      HandleTarget(frame, index, {deadline, grant_expiry}, is_read_late, payload);
     } else {
       SendError(gather.lead, {gather.GetKey(), shard_index}, download.error().code,
                 AsBytes(download.error().message));
@@ -131,8 +141,25 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   if (is_relay && is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
 }
 
-void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
-                              Time deadline, PayloadRef& payload) {
+bool CallServer::ShouldDecline(const RequestBody& body, Time deadline, bool is_read_late) {
+  const Result<Service*> service =
+      service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
+  if (!service) return false;
+  // A host that is this far behind would also send the reply late, if there is time for another.
+  const Duration call_time = (*service)->pool.GetMeanHandlerTime() + body.usual_delay_us * 1us;
+  return (*service)->health.CheckStall() ||
+         (is_read_late && services_.now + 2 * call_time < deadline);
+}
+
+void CallServer::SendDecline(HostId lead, CallKey key) {
+  ++services_.metrics.calls_declined;
+  transmitter_.Post(lead, CallProgressFrame{key.first, key.second, CallProgress::kDeclined});
+}
+
+void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, RequestTimes times,
+                              bool is_read_late, PayloadRef& payload) {
+  const auto [deadline, grant_expiry] = times;
+  const uint16_t shard_index = frame.targets[target_index].shard_index;
   const HostId lead = frame.gather.lead;
   const CallKey key(frame.gather.GetKey(), shard_index);
   auto found = calls_.find(key);
@@ -152,9 +179,14 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
         lead, CallProgressFrame{key.first, shard_index,
                                 is_arriving ? CallProgress::kRunning : CallProgress::kUnknown});
   }
+  const bool is_declinable =
+      frame.body && (frame.body->declinable_targets >> target_index & 1) != 0;
+  if (is_new && is_declinable && ShouldDecline(*frame.body, deadline, is_read_late))
+    return SendDecline(lead, key);
   const Result<Call*> started = is_new ? StartCall(frame, key, deadline, payload) : &found->second;
   if (!started) return SendError(lead, key, started.error().code, AsBytes(started.error().message));
   Call& call = **started;
+  if (frame.body) call.is_declinable = is_declinable;
   if (!is_new) {
     const bool is_promoted = call.spare_reason == SpareReason::kHedge && !frame.is_hedge;
     UpdateCall(call, frame.status, frame.body ? frame.body->cost : call.cost,
@@ -176,28 +208,71 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
   // A lead that issues the body again has returned from another replica, and expects a response.
   const bool is_reissued = !is_new && frame.body && deadline - frame.time_left > call.arrival_time;
   if (!frame.is_retry && !is_reissued) return Respond(call);
-  if (!is_new) return RespondToRetry(call);
+  if (!is_new) {
+    // A retry that was already in the socket when the last response left needs no other.
+    if (!frame.is_retry || services_.now - services_.socket_delay >= call.response_time)
+      RespondToRetry(call);
+    return;
+  }
+  call.response_time = services_.now;
   transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kStarted});
 }
 
 void CallServer::RespondToRetry(Call& call) {
   const auto [key, shard_index] = call.key;
   const HostId lead = call.spec.lead;
-  if (call.IsUnanswered()) {
-    const CallProgress progress =
-        call.state == CallState::kWaiting ? CallProgress::kWaiting : CallProgress::kRunning;
-    return transmitter_.Post(lead, CallProgressFrame{key, shard_index, progress});
-  }
+  if (call.IsUnanswered()) return ReportUnansweredCall(call, /*is_acknowledgement=*/false);
   // A lead that has the announcement grants nothing in its retry.
   const auto* message = sender_.Find(key, lead, shard_index);
   if (message != nullptr &&
       (call.grant.size == 0 || message->GetState() == OutboundTransferState::kQueued)) {
     ReportQueuedReply(call);
     if (call.grant.size == 0) return;
-  } else if (call.state == CallState::kAnnounced && ++call.retry_count >= 2) {
-    ports_.GetPeers().CheckPathMtu(lead);
+  } else if (call.state == CallState::kAnnounced) {
+    if (++call.retry_count >= 2 && call.payload->GetSize() > kMaxSmallReplyBytes) ports_.GetPeers().CheckPathMtu(lead);
+    // A lead that gets this frame before any reply has lost one.
+    if (ports_.GetPeers().HasCapability(lead, Capability::kHostHealth))
+      transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kRepeated});
   }
   Respond(call);
+}
+
+void CallServer::ReportUnansweredCall(Call& call, bool is_acknowledgement) {
+  CallProgressFrame frame{
+      call.key.first, call.key.second,
+      call.state == CallState::kWaiting ? CallProgress::kWaiting : CallProgress::kRunning};
+  frame.remaining_time_us =
+      (call.service == nullptr || call.service->health.CheckStall()
+           ? call.deadline - services_.now
+           : std::min(call.service->pool.EstimateRemainingTime(call), call.timeout)) /
+      1us;
+  frame.is_acknowledgement = is_acknowledgement;
+  call.response_time = services_.now;
+  SetAckTime(call, kNever);
+  transmitter_.Post(call.spec.lead, frame);
+}
+
+void CallServer::SetAckTime(Call& call, Time time) {
+  if (call.ack_time != kNever) calls_by_ack_time_.erase({call.ack_time, call.key});
+  call.ack_time = time;
+  if (time != kNever) calls_by_ack_time_.emplace(time, call.key);
+}
+
+void CallServer::AcknowledgeCalls() {
+  while (!calls_by_ack_time_.empty() && calls_by_ack_time_.begin()->first <= services_.now) {
+    Call& call = calls_.at(calls_by_ack_time_.begin()->second);
+    SetAckTime(call, kNever);
+    if (call.state == CallState::kWaiting && call.is_declinable && call.service != nullptr &&
+        call.service->health.CheckStall()) {
+      SendDecline(call.spec.lead, call.key);
+      EraseCall(call);
+    } else if (call.IsUnanswered()) {
+      ReportUnansweredCall(call, /*is_acknowledgement=*/true);
+    } else if (const auto* message = sender_.Find(call.key.first, call.spec.lead, call.key.second);
+               message != nullptr && message->GetState() == OutboundTransferState::kQueued) {
+      ReportQueuedReply(call, /*is_acknowledgement=*/true);
+    }
+  }
 }
 
 Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time deadline,
@@ -233,7 +308,10 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   call.cost = body.cost;
   call.tree_call_count = std::min<uint32_t>(body.shard_count * body.sibling_count, kMaxShardCount);
   call.shedding_rank = body.shedding_rank;
+  call.is_failover = body.is_failover;
   call.arrival_time = services_.now;
+  // The least ack delay means this iteration, before the handler can crash the process.
+  if (body.ack_delay_us > 0) SetAckTime(call, services_.now + (body.ack_delay_us - 1) * 1us);
   calls_by_deadline_.emplace(deadline, key);
   unanswered_calls_.emplace(deadline, call.call_id);
   if (!payload) payload = MemoryPayload::Copy(body.payload);
@@ -337,12 +415,13 @@ void CallServer::CheckUnsentReplies() {
   }
 }
 
-void CallServer::ReportQueuedReply(Call& call) {
+void CallServer::ReportQueuedReply(Call& call, bool is_acknowledgement) {
   // The lead confirms a pause in its response.
   call.pause_expiry = std::min(call.pause_expiry, services_.now + LeadProber::kProbeInterval);
   const auto [key, shard_index] = call.key;
   CallProgressFrame frame{key, shard_index, CallProgress::kQueued};
   frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
+  frame.is_acknowledgement = is_acknowledgement;
   transmitter_.Post(call.spec.lead, frame);
 }
 
@@ -453,6 +532,9 @@ void CallServer::FinishCall(Call& call, CallState state) {
                            kCallOverheadBytes + EstimateMemoryBytes(call.payload));
   SetState(call.state, state);
   call.service = nullptr;
+  // A reply can also wait at the egress port.
+  if (state != CallState::kAnswered || !ports_.GetEgress().HasOtherQueuedDemand(call.key.first))
+    SetAckTime(call, kNever);
   unanswered_counts_.Remove(call.spec.owner_uid);
   unanswered_calls_.erase({call.deadline, call.call_id});
   call.eviction_position = finished_calls_.insert(finished_calls_.end(), &call);
@@ -513,7 +595,8 @@ void CallServer::FailCall(Call& call, const Error& error) {
 
 void CallServer::Respond(Call& call) {
   if (call.state == CallState::kFailed) {
-    SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes());
+    SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes(),
+              call.has_crashed);
   } else if (call.HasReply() && call.payload->GetSize() >= call.min_announced_size) {
     SendReply(call);
   }
@@ -535,6 +618,7 @@ void CallServer::SendReply(Call& call) {
   const size_t header_size =
       kMaxReplyHeaderBytes + (call.optional_wait_us > 0 ? kMaxOptionalWaitBytes : 0);
   SetState(call.state, CallState::kAnnounced);
+  call.response_time = services_.now;
   const bool is_one_granted_datagram =
       bytes.size() <= call.grant.size && services_.now <= call.grant.expiry &&
       bytes.size() + header_size <= transmitter_.GetMaxPlaintextSize(lead);
@@ -549,12 +633,14 @@ void CallServer::SendReply(Call& call) {
   message.Announce(call.grant);
 }
 
-void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message) {
+void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message,
+                           bool has_crashed) {
   ++services_.metrics.call_errors_sent;
   const size_t size = std::min({message.size(), kMaxShardErrorBytes,
                                 transmitter_.GetMaxPlaintextSize(lead) - kMaxErrorHeaderBytes});
-  transmitter_.Post(lead, CallProgressFrame{key.first, key.second, CallProgress::kFailed, code,
-                                            message.first(size)});
+  CallProgressFrame frame{key.first, key.second, CallProgress::kFailed, code, message.first(size)};
+  frame.has_crashed = has_crashed;
+  transmitter_.Post(lead, frame);
 }
 
 void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
@@ -568,7 +654,7 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
     if (found == calls_.end()) continue;
     Call& call = found->second;
     if (frame.status == Status::kMissed) {
-      CancelCall(call);
+      CancelCall(call, frame.rival_time_us * 1us);
       continue;
     }
     if (frame.is_caller_paused) {
@@ -588,11 +674,11 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   }
 }
 
-void CallServer::CancelCall(Call& call) {
+void CallServer::CancelCall(Call& call, Duration rival_time) {
   if (call.IsUnanswered()) {
     ++services_.metrics.calls_cancelled;
     if (call.state == CallState::kRunning) {
-      call.service->pool.Cancel(call);
+      call.service->pool.Cancel(call, rival_time);
     } else if (call.service != nullptr) {
       call.service->queue.Remove(call);
     }
@@ -601,6 +687,7 @@ void CallServer::CancelCall(Call& call) {
     sender_.Remove(call.key.first, call.spec.lead, call.key.second);
   }
   SetState(call.state, CallState::kCancelled);
+  SetAckTime(call, kNever);
   SetPayload(call, nullptr);
 }
 
@@ -643,13 +730,15 @@ void CallServer::Poll() {
   for (auto& [call, competitors] : events.rejections) {
     SendProposal(*call, std::move(competitors));
   }
+  AcknowledgeCalls();
   if (calls_.empty()) return expiry_timer_.Stop();
   // A handler is told of its deadline punctually. Answered calls only hold memory, so they usually
   // expire in a wake-up that has another cause.
   const Time deadline = calls_by_deadline_.begin()->first;
   const Time timeout =
-      std::min(unanswered_calls_.empty() ? kNever : unanswered_calls_.begin()->first,
-               RoundUpToSecond(deadline + 1s));
+      std::min({unanswered_calls_.empty() ? kNever : unanswered_calls_.begin()->first,
+                calls_by_ack_time_.empty() ? kNever : calls_by_ack_time_.begin()->first,
+                RoundUpToSecond(deadline + 1s)});
   if (timeout != expiry_timer_.GetTime()) expiry_timer_.Set(timeout);
 }
 

@@ -15,13 +15,15 @@
 #include "core/gather/lead_prober.h"
 #include "core/gather/request_router.h"
 #include "core/gather/service_table.h"
+#include "core/gather/socket_health.h"
 #include "core/user_counts.h"
 
 namespace coflow {
 
 class CallServer {
  public:
-  CallServer(Ports& ports, RequestRouter& router, MessageSender& sender);
+  CallServer(Ports& ports, RequestRouter& router, MessageSender& sender, OutlierTable& outliers,
+             SocketHealth& socket_health);
 
   Result<> Serve(RequestHandle handle, uint32_t uid, ServeRequest request);
   // Unregisters one service of `client`, or all of them, and fails their unanswered calls.
@@ -68,11 +70,20 @@ class CallServer {
   // Nothing reliably tells a sender that its lead has died or has ended the gather, so it asks.
   void CheckUnsentReplies();
   void ScheduleReplyCheck(const Call& call, uint32_t count);
-  void ReportQueuedReply(Call& call);
+  void ReportQueuedReply(Call& call, bool is_acknowledgement = false);
   // A local time by which the frame had certainly been issued.
   Time BoundIssueTime(HostId peer, const RequestFrame& frame);
-  void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
-                    Time deadline, PayloadRef& payload);
+  // `is_read_late`: see SocketHealth::RecordRequest.
+  void HandleTarget(const RequestFrame& frame, size_t target_index, RequestTimes times,
+                    bool is_read_late, PayloadRef& payload);
+  // Whether a new call that has another replica should go there.
+  bool ShouldDecline(const RequestBody& body, Time deadline, bool is_read_late);
+  void SendDecline(HostId lead, CallKey key);
+  void SetAckTime(Call& call, Time time);
+  // Responds to the calls that have reached their ack time.
+  void AcknowledgeCalls();
+  // Tells the lead that the call waits or runs.
+  void ReportUnansweredCall(Call& call, bool is_acknowledgement);
   Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
                           PayloadRef& payload);
   // Frees calls whose replies have been sent, until the table has room for `call_count` more calls
@@ -95,24 +106,26 @@ class CallServer {
   void FailCalls(const std::vector<Call*>& calls, std::string_view reason);
   void SetPayload(Call& call, PayloadRef payload);
   void FailCall(Call& call, const Error& error);
-  void CancelCall(Call& call);
+  void CancelCall(Call& call, Duration rival_time = {});
   void EraseCall(Call& call);
   void ExpireCall(Call& call);
   // Sends whatever the call's state and grant permit.
   void Respond(Call& call);
   void RespondToRetry(Call& call);
   void SendReply(Call& call);
-  void SendError(HostId lead, CallKey key, ErrorCode code, Bytes message);
+  void SendError(HostId lead, CallKey key, ErrorCode code, Bytes message, bool has_crashed = false);
 
   Ports& ports_;
   NodeServices& services_;
   Transmitter& transmitter_;
   RequestRouter& router_;
+  SocketHealth& socket_health_;
   ServiceTable service_table_;
   MessageSender& sender_;
   absl::node_hash_map<CallKey, Call> calls_;
   absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
   absl::btree_set<std::pair<Time, uint64_t>> unanswered_calls_;  // Deadlines and call ids.
+  absl::btree_set<std::pair<Time, CallKey>> calls_by_ack_time_;
   std::list<Call*> finished_calls_;  // The next candidate for an eviction is first.
   ExpiredCalls expired_calls_;
   std::vector<ParentUpdate> parent_updates_;

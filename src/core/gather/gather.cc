@@ -16,6 +16,17 @@ Duration GetCallTime(const ReplyFrame& frame) {
   return frame.queue_time_us * 1us + frame.handler_time_us * 1us;
 }
 
+SelectionTerms MakeSelectionTerms(const GatherRequest& request, uint32_t caller_uid,
+                                  ServiceHistory& history, const DelayModel& delays) {
+  const Duration response_time =
+      history.GetHandlerTime().GetBound(kGatherTuning.recovery.hedge_deviation_count) +
+      delays.GetUsualDelay();
+  return {
+      .service = ComputeServiceKey(request.service_owner_uid.value_or(caller_uid), request.service),
+      .queue_time = Scale(request.timeout, history.GetQueueTime().GetTimeoutShare()),
+      .has_spare_time = 4 * response_time < request.timeout};
+}
+
 }  // namespace
 
 Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle handle,
@@ -25,22 +36,25 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       services_(resources.ports.GetServices()),
       handle_(handle),
       query_(query),
-      table_(ComputeServiceKey(request.service_owner_uid.value_or(query.uid), request.service),
+      table_(MakeSelectionTerms(request, query.uid, *history, resources.model.delays),
              std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
       request_(std::move(request)),
       history_(std::move(history)),
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
-              table_.GetSize(), query.uid),
+              table_, query.uid),
+      ack_delay_(ChooseAckDelay(history_->GetHandlerTime(), request_.timeout)),
       scheduler_(resources.ports, request_, table_, writer_, *history_),
-      switcher_(services_, table_, scheduler_, writer_, resources.model.selector,
-                resources.model.hedge_budget, history_->GetQueueTime()),
+      switcher_(resources.ports, request_, table_, scheduler_, writer_, resources.model, *history_),
       monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
-               history_->GetHandlerTime(), writer_.GetUploadTime()),
+               history_->GetHandlerTime(), ack_delay_),
       cost_(request_, table_.GetSize()),
       timer_(services_.timers, [this] { HandleTimeout(); }),
       arena_(table_.GetSize()) {
   writer_.SetCost(cost_.Get());
-  writer_.SetReplyDelay(resources.model.max_network_delay);
+  writer_.SetDelays(resources.model.delays, ack_delay_);
+  resources.model.retry_budget.AddRequests(table_.GetSize());
+  resources.model.hedge_budget.AddRequests(table_.GetSize());
+  history_->GetFailoverBudget().AddRequests(table_.GetSize());
   // The lead decides before the client library's timer would.
   const Duration delay = std::min(
       kGatherTuning.decision.caller_delay + 2 * services_.timer_lateness, request_.timeout / 8);
@@ -191,14 +205,15 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
   if (shard.receiver) {
     const HostId sender = shard.receiver->GetTransfer().GetSender();
     if (peer == sender && frame.checksum == shard.receiver->GetChecksum()) {
-      shard.timeout_count = 0;
+      shard.EndSilence();
       AcceptData(shard, 0, frame.payload);
       return false;
     }
     // Another run of the handler may have other bytes, so only one run's are kept. The other
     // replica keeps its reply until this one is verified.
-    const bool is_replaced =
-        peer == sender || shard.receiver->IsStalled() || frame.payload.size() == frame.size;
+    const bool is_replaced = peer == sender || shard.receiver->IsStalled() ||
+                             frame.payload.size() == frame.size ||
+                             (shard.is_transfer_slow && sender == shard.first_host);
     if (!is_replaced) {
       AcceptData(shard, 0, {});
       return false;
@@ -208,12 +223,15 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
   shard.optional_wait = std::min(frame.optional_wait_us, frame.handler_time_us) * 1us;
   shard.response_delay = services_.now - shard.start_time - frame.queue_time_us * 1us;
   shard.handler_time = frame.handler_time_us * 1us;
-  cost_.AddReply(shard.index, shard.handler_time);
-  history_->GetQueueTime().AddSample(frame.queue_time_us * 1us, request_.timeout, table_.GetSize());
+  shard.announcement_time = services_.now;
   const Duration handler_time = GetCallTime(frame);
   shard.lateness = std::max(services_.now - shard.GetDueTime(handler_time), Duration::zero());
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
-  monitor_.RecordAnnouncement(shard, peer, handler_time);
+  cost_.AddReply(shard.index, shard.handler_time);
+  if (!monitor_.RecordAnnouncement(shard, peer, handler_time)) {
+    history_->GetQueueTime().AddSample(frame.queue_time_us * 1us, request_.timeout,
+                                       table_.GetSize());
+  }
   shard.host = peer;
   return true;
 }
@@ -233,6 +251,7 @@ void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
   if (transfer.AcceptData(offset, bytes) > 0) {
     shard.progress_stage = FlowStage::kTransferring;
     shard.progress_time = services_.now;
+    shard.EndSilence();
   }
   shard.host = transfer.GetSender();
   shard.wait_time = std::max(shard.wait_time, services_.now);
@@ -242,6 +261,7 @@ void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
                               ComputePayloadWork(services_, awaited_size));
   }
   if (transfer.IsReceived()) {
+    monitor_.RecordTransfer(shard);
     PayloadRef reply = shard.receiver->TakeVerifiedMessage();
     // A repeated request runs an evicted call again, and a DataFrame does not name its run.
     const bool may_mix_runs =
@@ -280,27 +300,21 @@ void Gather::DiscardCorruptReply(Shard& shard) {
 
 void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
-  if (shard == nullptr || (peer != shard->host && frame.progress != CallProgress::kFailed)) return;
+  if (shard == nullptr) return;
   RequestPoll();
-  if (frame.progress == CallProgress::kUnknown) {
-    if (shard->state == ShardState::kAwaited) monitor_.RepeatRequest(*shard);
+  if (frame.progress == CallProgress::kDeclined) {
+    if (!shard->receiver) switcher_.HandleDecline(*shard, peer);
     return;
   }
   if (frame.progress != CallProgress::kFailed) {
-    const bool is_waiting = frame.progress == CallProgress::kWaiting;
-    shard->progress_host = peer;
-    shard->progress_time = services_.now;
-    shard->progress_stage = is_waiting                                ? FlowStage::kQueuedForWorker
-                            : frame.is_port_uncontended               ? FlowStage::kTransferring
-                            : frame.progress == CallProgress::kQueued ? FlowStage::kQueuedAtSender
-                                                                      : FlowStage::kHandlerRunning;
-    return monitor_.HandleProgress(*shard, is_waiting ? CallProgress::kRunning : frame.progress);
+    ShardTable::RecordProgress(*shard, peer, frame, services_.now);
+    return monitor_.HandleProgress(*shard, peer, frame);
   }
   shard->last_error =
       std::make_unique<Error>(Error{frame.error_code, std::string(AsText(frame.error_message))});
   if (shard->receiver && shard->receiver->GetTransfer().GetSender() == peer)
     shard->receiver.reset();
-  if (switcher_.TryFailOver(*shard, peer, frame.error_code)) return UpdateDemand();
+  if (switcher_.TryFailOver(*shard, peer, frame)) return UpdateDemand();
   AddResult(*shard, peer, 0, tl::unexpected(*shard->last_error));
 }
 
@@ -309,6 +323,7 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   table_.ReleaseReservation(shard, /*has_arrived=*/false);
   shard.receiver.reset();
   if (!result) shard.response_delay = services_.now - shard.start_time;
+  if (!result) shard.lateness = std::max(services_.now - shard.GetDueTime({}), Duration::zero());
   last_shard_ = &shard;
   if (result) {
     ++services_.metrics.flows_verified;
@@ -319,8 +334,9 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
     delivered_bytes_ += (*result)->GetSize();
     dropped_count_ -= std::exchange(shard.is_dropped, false) ? 1 : 0;
     switcher_.HandleReply(shard, host);
+  } else {
+    switcher_.HandleError(shard, host);
   }
-  switcher_.CancelOtherCalls(shard, host);
   progress_.results.push_back({shard.index, host, checksum, std::move(result)});
   UpdateDemand();
   RequestPoll();
@@ -380,11 +396,11 @@ void Gather::HandleShutdown(HostId peer) {
   if (phase_ == Phase::kEnded) return;
   for (Shard& shard : table_.GetShards()) {
     if (shard.HasResult()) continue;
-    const bool needs_request = shard.host == peer
-                                   ? switcher_.LeaveSilentHost(shard)
-                                   : std::ranges::count(shard.relays, peer) > 0 && !shard.receiver;
-    if (!needs_request || shard.state == ShardState::kHeld) continue;
-    monitor_.RepeatRequest(shard);
+    if (shard.host == peer) {
+      switcher_.TryLeaveHost(shard, /*is_silent=*/true);
+    } else if (std::ranges::count(shard.relays, peer) > 0 && !shard.receiver) {
+      monitor_.RepeatRequest(shard);
+    }
     RequestPoll();
   }
 }
@@ -392,7 +408,7 @@ void Gather::HandleShutdown(HostId peer) {
 // A reply whose grant has expired needs another round trip. That matters only near the deadline, so
 // only then are grants renewed, early enough for the renewal to arrive before they expire.
 Time Gather::ComputeRenewalTime() const {
-  const Duration delay = std::min(resources_.model.max_network_delay, kGrantLifetime / 2);
+  const Duration delay = std::min(resources_.model.delays.GetMaxDelay(), kGrantLifetime / 2);
   // A later reply is probably too late in any case.
   const Time last_reply_time = request_.deadline - delay / 2;
   if (GetStatus() != Status::kPending || grant_expiry_ >= last_reply_time) return kNever;
@@ -418,8 +434,12 @@ bool Gather::Decide(Status status) {
 
 // The port's plan does not know how slow the slowest host is, whose bytes are the last to come.
 void Gather::Admit() {
-  const Duration delay =
-      Scale(resources_.model.max_network_delay, kGatherTuning.decision.admission_delay_count);
+  Duration max_delay = resources_.model.delays.GetMaxDelay();
+  if (GetStatus() != Status::kPending) return;
+  for (const Shard& shard : table_.GetShards()) {
+    if (!shard.HasResult()) max_delay = std::max(max_delay, table_.GetHostDelay(shard));
+  }
+  const Duration delay = Scale(max_delay, kGatherTuning.decision.admission_delay_count);
   if (services_.now + delay > request_.deadline) return;
   services_.metrics.gathers_admitted += Decide(Status::kAdmitted);
 }
@@ -432,7 +452,8 @@ void Gather::Demote(std::optional<DemotionCause> cause) {
   }
   demotion_cause_ = std::move(cause);
   resources_.router.DemoteUploads(GetKey());
-  NotifyUnfinishedSenders(Status::kDemoted);
+  // The calls expire about when a notice from the guard would arrive.
+  if (services_.now < demotion_deadline_) NotifyUnfinishedSenders(Status::kDemoted);
 }
 
 void Gather::DemoteWithParent() {
@@ -456,8 +477,13 @@ void Gather::NotifyUnfinishedSenders(Status status) {
         (shard.receiver && status == Status::kPending))
       continue;
     // Another cost would revoke a rejection that the lead has accepted.
-    const ReplicaSet excluded =
+    ReplicaSet excluded =
         shard.failed_replicas | (status == Status::kPending ? shard.rejecting_replicas : 0);
+    // Grants expire, so a host that is behind can do without a renewal or a demotion.
+    if (status != Status::kMissed) {
+      excluded |= shard.left_replicas & ~table_.GetReplicaSet(shard, shard.host);
+      if (monitor_.IsBacklogged(shard)) excluded |= table_.GetReplicaSet(shard, shard.host);
+    }
     for (const HostId host : table_.ListReplicas(shard, shard.chosen_replicas & ~excluded)) {
       targets.push_back({host, shard.index});
     }
@@ -503,7 +529,7 @@ void Gather::SendInitialRequests() {
   SetState(phase_, Phase::kRunning);
   grant_expiry_ = services_.now + kGrantLifetime;
   if (GetStatus() != Status::kDemoted) {
-    scheduler_.SendFirstRequests(monitor_.ComputeNetworkDeviation());
+    scheduler_.SendFirstRequests(resources_.model.delays.GetDeviation());
   }
   monitor_.RecordRequests();
 }

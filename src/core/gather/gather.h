@@ -135,6 +135,7 @@ class Gather final : private InboundGroup {
   const GatherRequest request_;  // Without its shards.
   const std::shared_ptr<ServiceHistory> history_;
   RequestWriter writer_;
+  const Duration ack_delay_;
   RequestScheduler scheduler_;
   ReplicaSwitcher switcher_;
   ShardMonitor monitor_;

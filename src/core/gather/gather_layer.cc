@@ -4,6 +4,17 @@
 
 namespace coflow {
 
+GatherLayer::GatherLayer(Ports& ports)
+    : outliers_(ports.GetServices(), ports.GetPeers()),
+      socket_health_(ports.GetServices(), outliers_),
+      sender_(ports),
+      router_(ports, sender_),
+      server_(ports, router_, sender_, outliers_, socket_health_),
+      lead_(ports, router_, outliers_) {
+  ports.GetTransmitter().SetOutlierSource(
+      [this](HostId peer, size_t room) { return outliers_.EncodeFrame(peer, room); });
+}
+
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
   const Call* parent = request.parent_call_id == 0
                            ? nullptr
@@ -96,6 +107,8 @@ bool GatherLayer::Poll() {
 
 void GatherLayer::FillGauges(NodeMetrics& metrics) const {
   metrics.running_gathers = lead_.GetGatherCount();
+  metrics.known_outliers = outliers_.CountOutliers();
+  metrics.is_outlier = socket_health_.IsOutlier();
   metrics.cached_calls = server_.GetCallCount();
   metrics.cached_reply_bytes = server_.GetCachedBytes();
 }

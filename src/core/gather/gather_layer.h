@@ -11,11 +11,7 @@ namespace coflow {
 
 class GatherLayer {
  public:
-  explicit GatherLayer(Ports& ports)
-      : sender_(ports),
-        router_(ports, sender_),
-        server_(ports, router_, sender_),
-        lead_(ports, router_) {}
+  explicit GatherLayer(Ports& ports);
 
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request);
@@ -42,6 +38,8 @@ class GatherLayer {
   void HandleFrame(HostId peer, const CallProgressFrame& frame);
   void HandleFrame(HostId peer, const GatherProposalFrame& frame);
   void HandleFrame(HostId peer, const HandlerOverrunFrame& frame);
+  void HandleFrame(HostId peer, const OutlierFrame& frame) { outliers_.HandleFrame(peer, frame); }
+  void RecordPing() { socket_health_.RecordPing(); }
   // Stored coflows use these two frames too. They return false unless the frame is a gather's.
   bool HandleData(HostId peer, const DataFrame& frame);
   bool HandleGrant(HostId peer, const GrantFrame& frame);
@@ -52,6 +50,8 @@ class GatherLayer {
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 
  private:
+  OutlierTable outliers_;
+  SocketHealth socket_health_;
   MessageSender sender_;
   RequestRouter router_;
   CallServer server_;

@@ -12,13 +12,9 @@ constexpr uint64_t kRequestQuotaMultiple = 4;
 
 }  // namespace
 
-GatherLead::GatherLead(Ports& ports, RequestRouter& router)
+GatherLead::GatherLead(Ports& ports, RequestRouter& router, OutlierTable& outliers)
     : services_(ports.GetServices()),
-      resources_{
-          ports,
-          router,
-          {ReplicaSelector(services_, ports.GetPeers()), HedgeBudget(services_.options.gather)},
-          {.keeps_whole_flows = true}} {}
+      resources_{ports, router, {ports, outliers}, {.keeps_whole_flows = true}} {}
 
 Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
   const NodeOptions& options = services_.options;
@@ -99,9 +95,9 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   request.parent_call_id = parent != nullptr ? parent->call_id : 0;
   if (parent != nullptr) request.is_hedge = parent->spare_reason == SpareReason::kHedge;
   request.sibling_count = parent != nullptr ? parent->tree_call_count : 1;
+  request.is_failover = parent != nullptr && parent->is_failover;
   gather_counts_.Add(uid);
   shard_counts_.Add(uid, request.shards.size());
-  resources_.model.hedge_budget.AddRequests(request.shards.size());
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
   auto gather = std::make_unique<Gather>(resources_, id, handle, query, std::move(request),
                                          std::move(history));

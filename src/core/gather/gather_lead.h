@@ -13,7 +13,7 @@ namespace coflow {
 
 class GatherLead {
  public:
-  GatherLead(Ports& ports, RequestRouter& router);
+  GatherLead(Ports& ports, RequestRouter& router, OutlierTable& outliers);
 
   // `parent` is the running call that the gather is nested in, or null.
   Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, const Call* parent);

@@ -55,48 +55,42 @@ struct GatherTuning {
     double min_outlier_share = 0.02;
   } history;
 
-  // ShardMonitor; journal/gather-retries.md and journal/gather-hedging.md.
-  struct Monitor {
-    // A shard is late this many mean deviations after the usual response time, plus this timeout.
+  // ResponseTimer, LossRecovery, StragglerMonitor and their budgets; journal/recovery-budgets.md.
+  struct Recovery {
+    // A shard is retried, or hedged, this many mean deviations after the usual response time, plus
+    // this timeout.
     int retry_deviation_count = 6;
-    Duration min_response_timeout = 500us;
-    // For the later half of the shards, the network's part of that is at most this share of the
-    // time left.
-    double max_retry_time_share = 1.0 / 16;
-    // Retries also renew grants, so they are more frequent than those expire.
-    Duration max_retry_backoff = 50ms;
-    // All late shards are asked again if they are at most this many, plus this share of the shards.
-    uint32_t min_tail_size = 4;
-    double tail_share = 0.01;
-    // Otherwise this many are in each round, and this many more for each loss that a retry finds.
-    uint32_t probes_per_round = 2;
-    double probes_per_loss = 3;
-    // Each reply permits this many retries to silent hosts, and to the shards of a silent relay.
-    double retries_per_response = 0.25;
-    // A host is left for another replica only after it has ignored retries for this multiple of the
-    // slowest response of recent gathers.
-    double silence_delay_count = 2;
-    // A shard is hedged this many mean deviations after the usual response time.
     int hedge_deviation_count = 4;
-    int urgent_hedge_deviation_count = 0;
-    // If late shards exceed this share of those that have responded, the cause is not those hosts.
-    double max_late_share = 0.25;
-    // The moving average of each gather's slowest response spans this many gathers.
-    int max_delay_window = 4;
+    Duration min_response_timeout = 500us;
+    // Retries also renew grants, so they are more frequent than those expire.
+    Duration max_retry_interval = 50ms;
     // Each check visits every shard, so checks are at least this far apart.
     Duration min_check_interval = 250us;
-  } monitor;
+    // The tokens that a first request, and a proven loss, add to the budgets.
+    double retries_per_request = 0.002;
+    double retries_per_loss = 4;
+    double failovers_per_request = 0.1;
+    // If late shards exceed this share of those that have responded, the cause is not those hosts.
+    double max_late_share = 0.25;
+    // If the service's calls wait for a larger share of their timeouts, the other replicas are
+    // overloaded too. A move would then only delay a demotion, and a hedge find no spare worker.
+    double max_queue_share = 0.2;
+    double queue_time_window = 4;  // In gathers.
+    // The HedgeBudget fills at its full rate while this share of the recent hedges win, and at this
+    // share of that rate if none does.
+    double full_budget_win_share = 0.25;
+    double min_budget_share = 0.1;
+    int hedge_win_window = 32;
+  } recovery;
 
-  // HostBackoff; journal/shedding-by-queue.md.
-  struct Backoff {
-    // Random losses explain this many timeouts in a row.
-    int max_loss_count = 2;
-    Duration min_timeout = 8ms;
-    // Below the lifetime of a grant, which a retry renews.
-    Duration max_timeout = 80ms;
-    int growth_factor = 4;
-    Duration lifetime = 1s;
-  } backoff;
+  // OutlierTable and its sources; journal/outlier-table.md.
+  struct Health {
+    Duration outlier_lifetime = 600ms;  // Of an entry that nothing confirms.
+    Duration min_outlier_delay = 4ms;
+    // A host reports itself when more than this share of about this many calls were late.
+    double max_late_share = 0.15;
+    int lateness_window = 16;
+  } health;
 
   // Gather; journal/demotion-and-admission.md.
   struct Decision {
@@ -175,30 +169,6 @@ struct GatherTuning {
     int large_job_delay_count = 5;
     double min_large_job_time_share = 0.55;
   } plan;
-
-  // ReplicaSelector and ReplicaSwitcher; journal/replica-choice.md.
-  struct Replicas {
-    // What the lead has learned about a host halves in this time without a sample.
-    Duration host_record_half_life = 10s;
-    int lateness_window = 4;
-    Duration silent_host_probe_interval = 200ms;
-    // A host keeps some of its turns, whose successes soon end the skipping.
-    double max_skip_share = 0.95;
-    double min_skip_share = 0.05;
-    double skip_share_after_success = 0.5;
-    // How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
-    double failure_weight = 0.75;
-    double lateness_weight = 0.25;
-    // If the service's calls wait for a larger share of their timeouts, the other replicas are
-    // overloaded too. A move would then only delay a demotion, and a hedge find no spare worker.
-    double max_queue_share = 0.2;
-    double queue_time_window = 4;  // In gathers.
-    // The HedgeBudget fills at its full rate while this share of the recent hedges win, and at this
-    // share of that rate if none does.
-    double full_budget_win_share = 0.25;
-    double min_budget_share = 0.1;
-    int hedge_win_window = 32;
-  } replicas;
 };
 
 inline constexpr GatherTuning kGatherTuning;

@@ -1,13 +1,17 @@
 #include "core/gather/replica_selector.h"
 
-#include "base/payload.h"
-#include "core/gather/gather_tuning.h"
+#include <cmath>
 
 namespace coflow {
 namespace {
 
-constexpr Duration kSilentHostPenalty = 2 * kMaxGatherTimeout;
-constexpr size_t kMaxSkipRecordCount = 1 << 16;
+// The least turn shares of an outlier that is late, of one that does not answer, and of a host that
+// is silent to this lead. They only order those three.
+constexpr double kLateShare = 1e-6;
+constexpr double kNoAnswerShare = 1e-9;
+constexpr double kSilentShare = 1e-12;
+// A relay that has lost a request is avoided for this long.
+constexpr Duration kRelayLossLifetime = 10s;
 
 }  // namespace
 
@@ -20,84 +24,91 @@ uint32_t ReplicaSelector::TakeOffset(ServiceKey service, const ReplicaList& firs
   return (*turn)++;
 }
 
-std::optional<uint8_t> ReplicaSelector::Select(ServiceKey service, const ReplicaList& replicas,
-                                               uint32_t offset, ReplicaSet excluded) {
+ReplicaSelector::Standing ReplicaSelector::GetStanding(const SelectionTerms& terms, HostId host) {
+  if (prober_.IsSilent(host)) return {kSilentShare};
+  Standing standing{.age = kOutlierLifetime};
+  for (const OutlierKey& key : {OutlierKey{host}, OutlierKey{host, terms.service}}) {
+    const std::optional<Outlier> outlier = outliers_.Find(key);
+    if (!outlier) continue;
+    const bool answers = outlier->delay != kNoAnswer;
+    if (answers && (outlier->delay < terms.queue_time || outliers_.AreMostHostsLate())) continue;
+    // Gathers that can recover from a late call try the host first.
+    const double progress = std::max(2.0 * outlier->age / kOutlierLifetime - 1, 0.0);
+    const double share = std::max(std::pow(progress, terms.has_spare_time ? 2 : 8),
+                                  answers ? kLateShare : kNoAnswerShare);
+    standing = {std::min(standing.turn_share, share), std::min(standing.age, outlier->age)};
+  }
+  return standing;
+}
+
+// A minority of the replicas cannot take the load of all. The fault may also have moved on, so the
+// outlier with the oldest evidence returns at once, unless that evidence is still being confirmed.
+ReplicaSelector::Standings ReplicaSelector::ListStandings(const SelectionTerms& terms,
+                                                          const ReplicaList& replicas) {
+  Standings standings;
+  for (const HostId host : replicas) standings.push_back(GetStanding(terms, host));
+  while (2 * std::ranges::count(standings, 1.0, &Standing::turn_share) < std::ssize(standings)) {
+    Standing& oldest = *std::ranges::max_element(standings, {}, [](const Standing& standing) {
+      return standing.turn_share < 1 ? standing.age : Duration::min();
+    });
+    if (oldest.age <= kOutlierConfirmationInterval) break;
+    oldest.turn_share = 1;
+  }
+  return standings;
+}
+
+void ReplicaSelector::ProbeSkippedHost(HostId host) {
+  const std::optional<Outlier> outlier = outliers_.Find({host});
+  if (outlier ? outlier->age >= kOutlierLifetime / 4 &&
+                    peers_.GetLastPongTime(host) < services_.now - kOutlierLifetime / 8
+              : prober_.IsAwaited(host) || peers_.HasShutDown(host)) {
+    prober_.ProbeHost(host, /*are_others_timely=*/outlier.has_value());
+  }
+}
+
+std::optional<uint8_t> ReplicaSelector::Select(const SelectionTerms& terms,
+                                               const ReplicaList& replicas, uint32_t offset,
+                                               ReplicaSet excluded) {
   const size_t count = replicas.size();
-  std::optional<uint8_t> best_index;
-  double min_skip_share = 2;
+  if (count == 1) return excluded == 0 ? std::optional<uint8_t>(0) : std::nullopt;
+  const uint8_t first_index = offset % count;
+  if ((excluded >> first_index & 1) == 0 && !IsAvoided(terms, replicas[first_index]))
+    return first_index;
+  const Standings standings = ListStandings(terms, replicas);
+  double max_share = 0;
+  for (size_t index = 0; index < count; ++index) {
+    if ((excluded >> index & 1) == 0) max_share = std::max(max_share, standings[index].turn_share);
+  }
   // The turns that a replica loses go to the others equally.
   const size_t shift = count > 2 ? offset / count % (count - 1) : 0;
   for (size_t step = 0; step < count; ++step) {
     const uint8_t index = (offset + (step == 0 ? 0 : 1 + (step - 1 + shift) % (count - 1))) % count;
     if ((excluded >> index & 1) != 0) continue;
-    if (count == 1) return index;
-    const double skip_share =
-        IsSilent(replicas[index]) ? 1 : GetSkipShare(service, replicas[index]);
-    if (skip_share == 0 || std::generate_canonical<double, 32>(services_.random) >= skip_share) {
+    const double share = standings[index].turn_share;
+    if (share == max_share ||
+        std::generate_canonical<double, 32>(services_.random) * max_share < share) {
       return index;
     }
-    if (skip_share < min_skip_share) best_index = index;
-    min_skip_share = std::min(min_skip_share, skip_share);
+    ProbeSkippedHost(replicas[index]);
   }
-  return best_index;
+  return std::nullopt;
 }
 
-double ReplicaSelector::GetDecayFactor(Time since) const {
-  return 1.0 * kGatherTuning.replicas.host_record_half_life /
-         (kGatherTuning.replicas.host_record_half_life + (services_.now - since));
+Duration ReplicaSelector::GetDelay(ServiceKey service, HostId host) const {
+  return outliers_.Find({host}).value_or(Outlier{}).delay +
+         outliers_.Find({host, service}).value_or(Outlier{}).delay;
 }
 
-double ReplicaSelector::GetSkipShare(ServiceKey service, HostId host) const {
-  const auto found = skips_.find(std::pair(service, host));
-  return found == skips_.end() ? 0 : found->second.share * GetDecayFactor(found->second.time);
-}
-
-void ReplicaSelector::RecordSuccess(ServiceKey service, HostId host) {
-  const auto found = skips_.find(std::pair(service, host));
-  if (found == skips_.end()) return;
-  found->second.share *= kGatherTuning.replicas.skip_share_after_success;
-  if (found->second.share < kGatherTuning.replicas.min_skip_share) skips_.erase(found);
-}
-
-void ReplicaSelector::RecordLoss(ServiceKey service, HostId host, double weight) {
-  // Hedges can hide a dead replica for good. Only unanswered Pings show it as unreachable.
-  const Duration interval = kGatherTuning.replicas.silent_host_probe_interval;
-  if (peers_.GetLastDatagramTime(host) < services_.now - interval) peers_.ProbePeer(host, interval);
-  if (skips_.size() == kMaxSkipRecordCount) skips_.clear();
-  const double share = GetSkipShare(service, host);
-  skips_[{service, host}] = {share + weight * (kGatherTuning.replicas.max_skip_share - share),
-                             services_.now};
-}
-
-ReplicaSelector::HostRecord& ReplicaSelector::GetHostRecord(HostId host) {
-  if (host >= hosts_.size()) hosts_.resize(host + 1);
-  return hosts_[host];
-}
-
-bool ReplicaSelector::IsSilent(HostId host) {
-  HostRecord& record = GetHostRecord(host);
-  record.is_silent = peers_.HasShutDown(host) ||
-                     (record.is_silent && peers_.GetLastDatagramTime(host) < record.sample_time);
-  if (record.is_silent) peers_.ProbePeer(host, kGatherTuning.replicas.silent_host_probe_interval);
-  // A host that exited before this one started has sent it no ShutdownFrame.
-  return record.is_silent || (peers_.GetBootId(host) == 0 && host != services_.options.host);
-}
-
-Duration ReplicaSelector::GetPenalty(HostId host) {
-  if (IsSilent(host)) return kSilentHostPenalty;
-  return Scale(hosts_[host].lateness, GetDecayFactor(hosts_[host].sample_time));
-}
-
-void ReplicaSelector::RecordResponse(HostId host, Duration lateness) {
-  HostRecord& record = GetHostRecord(host);
-  const Duration mean = Scale(record.lateness, GetDecayFactor(record.sample_time));
-  record = {mean + (lateness - mean) / kGatherTuning.replicas.lateness_window, services_.now};
-}
-
-void ReplicaSelector::RecordSilence(HostId host) {
-  HostRecord& record = GetHostRecord(host);
-  record = {Scale(record.lateness, GetDecayFactor(record.sample_time)), services_.now,
-            host != services_.options.host};
+Duration ReplicaSelector::GetRelayPenalty(HostId host) {
+  if (prober_.IsSilent(host)) return 4 * kRelayLossLifetime;
+  if (const std::optional<Outlier> outlier = outliers_.Find({host})) {
+    return kRelayLossLifetime + (outlier->delay == kNoAnswer
+                                     ? 2 * kRelayLossLifetime
+                                     : std::min(outlier->delay, kRelayLossLifetime));
+  }
+  const auto found = relay_loss_times_.find(host);
+  if (found == relay_loss_times_.end()) return {};
+  return std::max(found->second + kRelayLossLifetime - services_.now, Duration::zero());
 }
 
 }  // namespace coflow

@@ -1,15 +1,13 @@
-// Chooses among the replicas of a shard, for all gathers of one lead.
+// Chooses among the replicas of a shard, and among the relays of a group, for all gathers of one
+// lead.
 //
-// Replicas take turns, so equal ones share the load equally. A lead's knowledge of a host is too
-// old to balance load by it; senders do that, by rejecting calls. The lead only skips a host that
-// is silent or has shut down, and, for a bounded share of its turns, one whose calls of the service
-// other replicas have had to answer. See journal/replica-choice.md.
+// Replicas take turns, so equal ones share the load equally. An outlier loses its turns for the
+// first half of its entry's lifetime, and gets them back gradually in the second. See
+// journal/replica-choice.md and journal/outlier-table.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/gather_requests.h"
-#include "core/peer/peers.h"
+#include "core/gather/host_prober.h"
 
 namespace coflow {
 
@@ -17,63 +15,70 @@ namespace coflow {
 using ReplicaSet = uint8_t;
 static_assert(kMaxReplicaCount <= 8);
 
-// A hash of a service's owner and name.
-using ServiceKey = uint64_t;
-
-inline ServiceKey ComputeServiceKey(uint32_t owner_uid, std::string_view name) {
-  return ComputeChecksum(std::as_bytes(std::span(name))) + owner_uid;
-}
+// What the choice of a replica depends on in one gather.
+struct SelectionTerms {
+  ServiceKey service = 0;
+  // The mean wait for a worker on the service's healthy hosts. An outlier that is less late than
+  // that is needed, since the others have no spare capacity.
+  Duration queue_time{};
+  // Whether the gather has time for a second call, if a returning outlier is still late.
+  bool has_spare_time = true;
+};
 
 class ReplicaSelector {
  public:
-  ReplicaSelector(NodeServices& services, Peers& peers) : services_(services), peers_(peers) {}
+  ReplicaSelector(NodeServices& services, Peers& peers, OutlierTable& outliers, HostProber& prober)
+      : services_(services), peers_(peers), outliers_(outliers), prober_(prober) {}
 
   // The replica index, modulo the replica count, at which the shards of a new gather start. One
   // offset for all keeps shards with shifted replica lists on different hosts.
   uint32_t TakeOffset(ServiceKey service, const ReplicaList& first_shard);
   // The index of the replica to use, starting from `offset`; absent if all are in `excluded`.
-  std::optional<uint8_t> Select(ServiceKey service, const ReplicaList& replicas, uint32_t offset,
-                                ReplicaSet excluded);
-  bool IsOutlier(ServiceKey service, HostId host) {
-    return IsSilent(host) || GetSkipShare(service, host) > 0;
-  }
-  // `host` answered a call of `service`; or it had the call, and another replica answered.
-  void RecordSuccess(ServiceKey service, HostId host);
-  void RecordLoss(ServiceKey service, HostId host, double weight);
+  std::optional<uint8_t> Select(const SelectionTerms& terms, const ReplicaList& replicas,
+                                uint32_t offset, ReplicaSet excluded);
 
-  // How much later than other hosts `host` is expected to forward a frame; very large if it is
-  // silent. Relays are chosen by it.
-  Duration GetPenalty(HostId host);
+  // Whether `host` is silent, or it or `service` on it is in the OutlierTable.
+  bool IsOutlier(ServiceKey service, HostId host) { return IsAvoided({service}, host); }
+  // The same, unless the other hosts lack the capacity to do without it.
+  bool IsAvoided(const SelectionTerms& terms, HostId host) {
+    return GetStanding(terms, host).turn_share < 1;
+  }
+  // Whether the table says that `host`, or `service` on it, answers but is late.
+  [[nodiscard]] bool IsSlow(ServiceKey service, HostId host) const {
+    return GetDelay(service, host) > Duration::zero();
+  }
+  // By how much the table says that `host`, or `service` on it, is late.
+  [[nodiscard]] Duration GetDelay(ServiceKey service, HostId host) const;
+
+  // The host with the least penalty is the best relay.
+  Duration GetRelayPenalty(HostId host);
+  // A request that `relay` was to forward has not arrived.
+  void RecordRelayLoss(HostId relay) { relay_loss_times_[relay] = services_.now; }
   // A restarted host drops datagrams from hosts with which it has had no handshake, and they drop
   // its datagrams.
   [[nodiscard]] bool NeedsDirectFrames(HostId host) const {
     return peers_.HasRecentlyRestarted(host);
   }
-  // The network delayed a response of `host` by `lateness` more than those of other hosts.
-  void RecordResponse(HostId host, Duration lateness);
-  // `host` is avoided until it is heard from.
-  void RecordSilence(HostId host);
 
  private:
-  struct HostRecord {
-    Duration lateness{};  // A moving average, as of `sample_time`.
-    Time sample_time;
-    bool is_silent = false;
+  struct Standing {
+    // The share of its turns that the host keeps beside a healthy replica. It is never 0, so that it
+    // also orders the replicas of a shard that has only outliers.
+    double turn_share = 1;
+    Duration age{};  // Of the newest evidence against it.
   };
-  struct SkipRecord {
-    double share = 0;  // Of the host's turns, as of `time`.
-    Time time;
-  };
+  using Standings = absl::InlinedVector<Standing, kMaxReplicaCount>;
 
-  HostRecord& GetHostRecord(HostId host);
-  bool IsSilent(HostId host);
-  [[nodiscard]] double GetDecayFactor(Time since) const;
-  [[nodiscard]] double GetSkipShare(ServiceKey service, HostId host) const;
+  Standing GetStanding(const SelectionTerms& terms, HostId host);
+  Standings ListStandings(const SelectionTerms& terms, const ReplicaList& replicas);
+  // Sends a Ping in place of a call that `host` does not get, if its state needs a confirmation.
+  void ProbeSkippedHost(HostId host);
 
   NodeServices& services_;
   Peers& peers_;
-  std::vector<HostRecord> hosts_;  // Indexed by HostId.
-  absl::flat_hash_map<std::pair<ServiceKey, HostId>, SkipRecord> skips_;
+  OutlierTable& outliers_;
+  HostProber& prober_;
+  absl::flat_hash_map<HostId, Time> relay_loss_times_;
   // Indexed by a hash of the service and the gather's first shard.
   std::array<std::optional<uint32_t>, 256> next_turns_;
   uint32_t used_counter_count_ = 0;

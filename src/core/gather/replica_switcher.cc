@@ -2,10 +2,11 @@
 
 #include <cmath>
 
-#include "core/gather/gather_tuning.h"
-
 namespace coflow {
 namespace {
+
+// A request that may have crashed this many replicas goes to no further one.
+constexpr int kMaxCrashCount = 2;
 
 // The other errors are caused by the request, so every replica would return them.
 bool IsReplicaSpecific(ErrorCode code) {
@@ -17,80 +18,152 @@ bool IsReplicaSpecific(ErrorCode code) {
 }  // namespace
 
 bool ReplicaSwitcher::IsOverloaded() const {
-  return queue_time_.GetTimeoutShare() > kGatherTuning.replicas.max_queue_share ||
+  return history_.GetQueueTime().GetTimeoutShare() > kGatherTuning.recovery.max_queue_share ||
          scheduler_.IsCpuSaturated();
 }
 
 bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
-  if (shard.is_hedged || IsOverloaded() ||
+  if (shard.is_hedged || shard.crashed_replicas != 0 || IsOverloaded() ||
       !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
-      !hedge_budget_.TryTakeToken(is_urgent)) {
+      !model_.hedge_budget.TryTakeToken(is_urgent)) {
     return false;
   }
   shard.is_hedged = true;
-  writer_.SendHedge(shard, *table_.AddReplica(shard, shard.chosen_replicas));
+  shard.hedge_host = *table_.AddReplica(shard, shard.chosen_replicas);
+  writer_.SendHedge(shard, shard.hedge_host);
   ++hedge_count_;
   ++services_.metrics.requests_hedged;
   return true;
 }
 
+bool ReplicaSwitcher::TrySwitchHost(Shard& shard, ReplicaSet excluded) {
+  if (std::popcount(shard.crashed_replicas) >= kMaxCrashCount) excluded |= ~shard.chosen_replicas;
+  // A replica that has the hedge already needs no further handler run.
+  const ReplicaSet hedge =
+      table_.GetReplicaSet(shard, shard.hedge_host) & ~excluded & ~shard.left_replicas;
+  if (hedge != 0 && !table_.IsAvoided(shard.hedge_host)) excluded = ~hedge;
+  if (!table_.SwitchReplica(shard, excluded)) return false;
+  if (shard.state != ShardState::kHeld) scheduler_.QueueRetry(shard);
+  return true;
+}
+
 bool ReplicaSwitcher::TryMove(Shard& shard) {
+  if (table_.IsOnOutlier(shard) && table_.HasHealthyAlternative(shard))
+    return TryLeaveHost(shard, /*is_silent=*/false);
   shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
   // Many rejections of one gather show a general overload too.
   if (IsOverloaded() || move_count_ > 1 + std::sqrt(table_.GetSize()) ||
-      !table_.SwitchReplica(shard, shard.rejecting_replicas | shard.failed_replicas)) {
+      !TrySwitchHost(shard, shard.rejecting_replicas | shard.failed_replicas)) {
     return false;
   }
   ++move_count_;
   ++services_.metrics.requests_moved;
-  scheduler_.QueueRetry(shard);
   return true;
 }
 
-bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, ErrorCode code) {
-  shard.failed_replicas |= table_.GetReplicaSet(shard, host);
+// The host does not get to the call soon, so another replica adds no load.
+bool ReplicaSwitcher::TryLeaveHost(Shard& shard, bool is_silent) {
+  const ReplicaSet replica = table_.GetReplicaSet(shard, shard.host);
+  // A replica that is asked after a crash acknowledges at once, unless it was dead before.
+  if (is_silent && !peers_.HasShutDown(shard.host) &&
+      (shard.crashed_replicas == 0 || (shard.responding_replicas & replica) != 0)) {
+    shard.crashed_replicas |= replica;
+  }
+  shard.left_replicas |= replica;
+  if (!TrySwitchHost(shard, shard.failed_replicas | shard.left_replicas)) {
+    // Every replica has been left, so the call returns to one only when that responds again.
+    ReplicaSet excluded = shard.failed_replicas | replica;
+    for (const HostId host : table_.ListReplicas(shard, shard.left_replicas & ~excluded)) {
+      if (!model_.prober.IsAwaited(host)) continue;
+      model_.prober.ProbeHost(host, /*are_others_timely=*/false);
+      excluded |= table_.GetReplicaSet(shard, host);
+    }
+    if (!is_silent || !TrySwitchHost(shard, excluded)) return false;
+  }
+  ++(is_silent ? services_.metrics.requests_failed_over : services_.metrics.requests_moved);
+  return true;
+}
+
+void ReplicaSwitcher::HandleDecline(Shard& shard, HostId host) {
+  const ReplicaSet replica = table_.GetReplicaSet(shard, host);
+  if ((shard.declining_replicas & replica) != 0) return;
+  shard.declining_replicas |= replica;
+  shard.rejecting_replicas |= replica;
+  shard.left_replicas |= replica;
+  if (host != shard.host) {
+    shard.is_hedged = false;
+    return;
+  }
+  ++services_.metrics.requests_moved;
+  if (TrySwitchHost(shard, shard.failed_replicas | shard.left_replicas)) return;
+  // The others have failed meanwhile, so the host gets a request that it may not decline.
+  shard.needs_body = true;
+  scheduler_.QueueRetry(shard);
+}
+
+bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressFrame& frame) {
+  const ReplicaSet replica = table_.GetReplicaSet(shard, host);
+  const ErrorCode code = frame.error_code;
+  shard.failed_replicas |= replica;
+  if (frame.has_crashed) shard.crashed_replicas |= replica;
   if (!IsReplicaSpecific(code)) return false;
   if (host != shard.host) return true;
+  FailoverBudget& budget = history_.GetFailoverBudget();
+  if (shard.has_failed_over) budget.RecordFailover(/*has_succeeded=*/false);
   // In a rolling restart, the replicas that were stopping earlier have returned by now.
   if ((code == ErrorCode::kUnavailable || code == ErrorCode::kNotFound) &&
       !table_.HasReplicaOutside(shard, shard.failed_replicas) &&
       !std::exchange(shard.has_second_pass, true)) {
-    shard.failed_replicas = table_.GetReplicaSet(shard, host);
+    shard.failed_replicas = replica | shard.crashed_replicas;
   }
-  if (!table_.SwitchReplica(shard, shard.failed_replicas)) return false;
+  if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
+  // Only one tier of a tree fails over for each call, so that their failovers add up and do not
+  // multiply.
+  if (request_.is_failover || !budget.HasToken() || !TrySwitchHost(shard, shard.failed_replicas)) {
+    ++services_.metrics.failovers_refused;
+    return false;
+  }
+  shard.has_failed_over = true;
   ++services_.metrics.requests_failed_over;
-  scheduler_.QueueRetry(shard);
   return true;
 }
 
-// The host is dead or cut off, so another replica adds no load.
-bool ReplicaSwitcher::LeaveSilentHost(Shard& shard) {
-  selector_.RecordSilence(shard.host);
-  const bool has_switched =
-      table_.SwitchReplica(shard, shard.failed_replicas | table_.GetReplicaSet(shard, shard.host));
-  services_.metrics.requests_failed_over += has_switched;
-  return has_switched;
+void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
+  if (std::has_single_bit(shard.chosen_replicas)) return;
+  if (host == shard.hedge_host) model_.hedge_budget.RecordWin();
+  if (shard.has_failed_over) history_.GetFailoverBudget().RecordFailover(/*has_succeeded=*/true);
+  const bool has_overtaken =
+      host != shard.first_host && services_.now - shard.first_start_time >
+                                      2 * shard.handler_time + model_.delays.GetOutlierDelay();
+  overtaken_count_ += has_overtaken && host == shard.hedge_host;
+  if (has_overtaken || shard.failed_replicas != 0) ReportLoser(shard, shard.first_host);
+  if (host != shard.first_host &&
+      !shard.HasResponded(table_.GetReplicaSet(shard, shard.first_host)) &&
+      !model_.outliers.Find({shard.first_host})) {
+    // The Ping shares the datagram of the cancellation.
+    model_.prober.ProbeHost(shard.first_host, /*are_others_timely=*/true);
+  }
+  CancelOtherCalls(shard, host, std::max<Duration>(shard.handler_time, 1us));
 }
 
-void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
-  const ServiceKey service = table_.GetServiceKey();
-  selector_.RecordSuccess(service, host);
-  if (shard.is_hedged && host != shard.first_host) hedge_budget_.RecordWin();
-  const ReplicaSet losers = shard.chosen_replicas & ~table_.GetReplicaSet(shard, host);
-  for (const HostId loser : table_.ListReplicas(shard, losers)) {
-    const ReplicaSet replica = table_.GetReplicaSet(shard, loser);
-    if ((replica & shard.failed_replicas) != 0) {
-      selector_.RecordLoss(service, loser, kGatherTuning.replicas.failure_weight);
-    } else if (loser == shard.first_host) {
-      selector_.RecordLoss(service, loser, kGatherTuning.replicas.lateness_weight);
-    }
+void ReplicaSwitcher::ReportLoser(const Shard& shard, HostId loser) {
+  const OutlierKey service{loser, table_.GetServiceKey()};
+  const Duration delay = services_.now - shard.first_start_time - shard.handler_time;
+  if ((table_.GetReplicaSet(shard, loser) & shard.failed_replicas) != 0) {
+    model_.outliers.Accuse(service, kNoAnswer);
+  } else if (shard.is_transfer_slow) {
+    model_.outliers.Accuse({loser}, delay);
+  } else if (!peers_.HasCapability(loser, Capability::kHostHealth)) {
+    // Any other host judges its own handlers, because it sees all of their calls.
+    model_.outliers.Accuse(service, delay);
   }
 }
 
-void ReplicaSwitcher::CancelOtherCalls(const Shard& shard, HostId host) {
-  const ReplicaSet finished = shard.failed_replicas | table_.GetReplicaSet(shard, host);
+void ReplicaSwitcher::CancelOtherCalls(const Shard& shard, HostId host, Duration rival_time) {
+  const ReplicaSet declined = shard.declining_replicas & ~shard.responding_replicas;
+  const ReplicaSet finished = shard.failed_replicas | declined | table_.GetReplicaSet(shard, host);
   for (const HostId replica : table_.ListReplicas(shard, shard.chosen_replicas & ~finished))
-    writer_.SendStatus({{{replica, shard.index}}}, Status::kMissed);
+    writer_.SendCancellation({replica, shard.index}, rival_time);
 }
 
 }  // namespace coflow

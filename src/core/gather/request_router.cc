@@ -7,7 +7,7 @@ namespace coflow {
 namespace {
 
 // Upper bounds on the encoded sizes, apart from the service's name and the payload.
-constexpr size_t kMaxRequestHeaderBytes = 105;
+constexpr size_t kMaxRequestHeaderBytes = 121;
 constexpr size_t kMaxTargetBytes = 5;
 constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 // Nothing acknowledges a payload or ends a gather reliably. So a relay's payloads without a renewal
@@ -139,6 +139,11 @@ void RequestRouter::Forward(const RequestFrame& frame, PayloadRef payload, Reque
     if (host == services_.options.host) return;
     if (!copy) copy = frame;
     copy->targets.assign(targets.begin(), targets.end());
+    if (frame.body) {
+      copy->body->declinable_targets =
+          frame.body->declinable_targets >> (targets.data() - frame.targets.data()) &
+          ((uint64_t{1} << targets.size()) - 1);
+    }
     services_.metrics.requests_relayed += targets.size();
     Send(host, *copy, payload, times);
   });
@@ -194,7 +199,10 @@ void RequestRouter::CancelDownload(CoflowKey key, CallTarget target) {
        next != downloads_.end() && next->first.first == key;) {
     auto& [id, download] = *next++;
     TargetList& targets = download.request.frame.targets;
-    targets.erase(std::remove(targets.begin(), targets.end(), target), targets.end());
+    auto* const end = std::remove(targets.begin(), targets.end(), target);
+    // Its bits name positions in the list.
+    if (end != targets.end()) download.request.frame.body->declinable_targets = 0;
+    targets.erase(end, targets.end());
     if (targets.empty()) EraseDownload(id);
   }
 }

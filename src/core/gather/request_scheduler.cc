@@ -291,14 +291,18 @@ void RequestScheduler::MarkSent(Shard& shard, ShardState state, PortWork work, T
   if (shard.state != ShardState::kUngranted && shard.request_count < UINT8_MAX) {
     ++shard.request_count;
   }
+  const bool is_retry = !shard.needs_body;
   if (shard.state == ShardState::kUngranted || shard.needs_body) shard.grant_time = wait_time;
   if (std::exchange(shard.needs_body, false)) {
+    if (shard.state == ShardState::kHeld) shard.first_start_time = services_.now;
     shard.start_time = services_.now;
     shard.delivery_time = services_.now + writer_.GetUploadTime();
   }
   table_.SetState(shard, state);
   shard.reservation += work;
   shard.wait_time = wait_time;
+  if (is_retry && shard.timeout_count > 0)
+    shard.retry_time = std::min(shard.retry_time, wait_time);
 }
 
 void RequestScheduler::RecordAnnouncement(const Shard& shard, uint64_t size,

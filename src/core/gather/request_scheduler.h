@@ -54,6 +54,7 @@ class RequestScheduler {
   }
   // True if a reply that is this much later than its grant misses the port time reserved for it.
   [[nodiscard]] bool IsSlowHandler(Duration handler_time) const;
+  [[nodiscard]] Duration GetUploadTime() const { return writer_.GetUploadTime(); }
   [[nodiscard]] const ReplySample& GetSample() const { return sample_; }
 
  private:

@@ -3,12 +3,21 @@
 #include <cmath>
 
 namespace coflow {
+namespace {
+
+// The ack delay of a call to a further replica. The acknowledgement shows that the lead's own path
+// works, and that a replica which is silent afterwards was alive when it got the request.
+constexpr uint32_t kImmediateAckDelayUs = 1;
+
+}  // namespace
 
 RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,
                              const Demand& demand, const GatherId& id, const GatherRequest& request,
-                             uint32_t shard_count, uint32_t caller_uid)
+                             const ShardTable& table, uint32_t caller_uid)
     : services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
+      peers_(ports.GetPeers()),
+      table_(table),
       router_(router),
       selector_(selector),
       demand_(demand),
@@ -20,9 +29,11 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
             .coflow_id = request.id,
             .timeout = request.timeout,
             .weight = request.weight,
-            .shard_count = shard_count,
+            .shard_count = table.GetSize(),
             .sibling_count = request.sibling_count,
-            .shedding_rank = request.shedding_rank.value_or(SheddingRank{})} {
+            .shedding_rank = request.shedding_rank.value_or(SheddingRank{}),
+            .is_failover = request.is_failover} {
+  const uint32_t shard_count = table.GetSize();
   uint64_t upload_size = 0;
   for (const PayloadRef& payload : request.requests) {
     if (payload->GetSize() > services_.GetMaxPlaintextSize()) upload_size += payload->GetSize();
@@ -40,6 +51,12 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
 
 CoflowSpec RequestWriter::MakeSpec() const { return MakeGatherSpec(id_, body_, request_.deadline); }
 
+void RequestWriter::SetDelays(const DelayModel& delays, Duration ack_delay) {
+  body_.reply_delay_us = delays.GetMaxDelay() / 1us;
+  body_.usual_delay_us = delays.GetUsualDelay() / 1us;
+  body_.ack_delay_us = ack_delay / 1us;
+}
+
 size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
   size_t count = std::min(targets.size(), relay_group_size_);
   for (size_t index = 0; index < count; ++index) {
@@ -53,15 +70,12 @@ size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
 }
 
 // A slow relay would delay its whole group, and the lead gains nothing by relaying for itself.
-// Small differences are ignored, so that healthy hosts take turns.
 HostId RequestWriter::ChooseRelay(const TargetList& targets) {
   if (targets.front().host == targets.back().host) return targets.front().host;
   return std::ranges::min(targets, {},
                           [&](const CallTarget& target) {
-                            return target.host == id_.lead
-                                       ? Duration::max()
-                                       : std::chrono::floor<std::chrono::milliseconds>(
-                                             selector_.GetPenalty(target.host));
+                            return target.host == id_.lead ? Duration::max()
+                                                           : selector_.GetRelayPenalty(target.host);
                           })
       .host;
 }
@@ -77,12 +91,18 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
           .is_hedge = is_hedge_};
 }
 
-HostId RequestWriter::SendFrame(RequestFrame& frame, bool has_body) {
-  PayloadRef payload;
-  if (has_body) {
-    payload = GetPayload(frame.targets.front().shard_index);
-    frame.body.emplace(body_).payload = payload->GetResidentBytes();
+RequestBody& RequestWriter::AddBody(RequestFrame& frame) const {
+  RequestBody& body = frame.body.emplace(body_);
+  body.payload = GetPayload(frame.targets.front().shard_index)->GetResidentBytes();
+  for (size_t index = 0; table_.HasReplicas() && index < frame.targets.size(); ++index) {
+    const Shard& shard = table_.GetShards()[frame.targets[index].shard_index];
+    body.declinable_targets |= uint64_t{table_.HasHealthyAlternative(shard)} << index;
   }
+  return body;
+}
+
+HostId RequestWriter::SendFrame(RequestFrame& frame) {
+  PayloadRef payload = frame.body ? GetPayload(frame.targets.front().shard_index) : nullptr;
   const HostId relay = ChooseRelay(frame.targets);
   router_.Send(relay, frame, payload, {request_.deadline, services_.now + kGrantLifetime});
   return relay;
@@ -98,11 +118,14 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
   RequestFrame frame = MakeFrame(grant);
   for (std::span rest(targets_); !rest.empty(); rest = rest.subspan(frame.targets.size())) {
     frame.targets.assign(rest.data(), rest.data() + (is_shared ? CountGroup(rest) : 1));
-    const HostId relay = SendFrame(frame, has_body);
+    if (has_body) AddBody(frame);
+    const HostId relay = SendFrame(frame);
+    const bool keeps_fields = has_body && CanAcknowledge(relay);
     for (Shard* shard : shards.last(rest.size()).first(frame.targets.size())) {
       shard->group_index = rest.front().shard_index;
       shard->relays[has_body ? 0 : 1] = relay;
       shard->is_relayed = shard->host != relay;
+      if (has_body) shard->expects_ack = keeps_fields && CanAcknowledge(shard->host);
     }
   }
 }
@@ -113,9 +136,16 @@ void RequestWriter::SendRetry(Shard& shard, const ReplyGrant& grant) {
   frame.is_retry = !shard.needs_body;
   frame.targets = {{shard.host, shard.index}};
   // A large payload is sent again only once the host says that it lacks it.
-  SendFrame(frame,
-            shard.needs_body || GetPayload(shard.index)->GetSize() <=
-                                    router_.GetMaxInlineSize(shard.host, 1, body_.service.size()));
+  if (shard.needs_body || GetPayload(shard.index)->GetSize() <=
+                              router_.GetMaxInlineSize(shard.host, 1, body_.service.size())) {
+    RequestBody& body = AddBody(frame);
+    body.is_failover |= shard.has_failed_over;
+    if (shard.crashed_replicas != 0) body.ack_delay_us = kImmediateAckDelayUs;
+    if ((shard.declining_replicas & table_.GetReplicaSet(shard, shard.host)) != 0)
+      body.declinable_targets = 0;
+  }
+  if (shard.needs_body) shard.expects_ack = CanAcknowledge(shard.host);
+  SendFrame(frame);
 }
 
 void RequestWriter::SendHedge(const Shard& shard, HostId host) {
@@ -123,16 +153,29 @@ void RequestWriter::SendHedge(const Shard& shard, HostId host) {
   RequestFrame frame = MakeFrame({.size = last_grant_.size});
   frame.is_hedge = true;
   frame.targets = {{host, shard.index}};
-  SendFrame(frame, /*has_body=*/true);
+  RequestBody& body = AddBody(frame);
+  body.ack_delay_us = kImmediateAckDelayUs;
+  body.declinable_targets = 1;
+  SendFrame(frame);
+}
+
+GatherStatusFrame RequestWriter::MakeStatusFrame(Status status) const {
+  return {.gather = id_,
+          .status = status,
+          .cost = body_.cost,
+          // A lead that resumes after the deadline reads its socket before it ends the gather.
+          .issue_time = std::min(services_.now, request_.deadline)};
+}
+
+void RequestWriter::SendCancellation(CallTarget target, Duration rival_time) {
+  GatherStatusFrame frame = MakeStatusFrame(Status::kMissed);
+  frame.targets = {target};
+  frame.rival_time_us = rival_time / 1us;
+  transmitter_.Post(target.host, frame);
 }
 
 void RequestWriter::SendStatus(std::span<const CallTarget> targets, Status status) {
-  GatherStatusFrame frame{
-      .gather = id_,
-      .status = status,
-      .cost = body_.cost,
-      // A lead that resumes after the deadline reads its socket before it ends the gather.
-      .issue_time = std::min(services_.now, request_.deadline)};
+  GatherStatusFrame frame = MakeStatusFrame(status);
   for (; !targets.empty(); targets = targets.subspan(frame.targets.size())) {
     // A few unfinished hosts are likely the slow ones, which make bad relays.
     const size_t count = targets.size() > relay_group_size_ ? CountGroup(targets) : 1;

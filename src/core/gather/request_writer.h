@@ -18,7 +18,7 @@ class RequestWriter {
   // `demand` supplies the gather's current status.
   RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,
                 const Demand& demand, const GatherId& id, const GatherRequest& request,
-                uint32_t shard_count, uint32_t caller_uid);
+                const ShardTable& table, uint32_t caller_uid);
   RequestWriter(const RequestWriter&) = delete;
   RequestWriter& operator=(const RequestWriter&) = delete;
   ~RequestWriter() { router_.StopUploads(id_.GetKey()); }
@@ -31,10 +31,13 @@ class RequestWriter {
   void SendHedge(const Shard& shard, HostId host);
   // Later requests and statuses carry `cost`.
   void SetCost(HandlerCost cost) { body_.cost = cost; }
-  void SetReplyDelay(Duration delay) { body_.reply_delay_us = delay / 1us; }
+  // Call before the first request.
+  void SetDelays(const DelayModel& delays, Duration ack_delay);
   // Later requests are no hedges. Returns true if the earlier ones were.
   bool ClearHedge() { return std::exchange(is_hedge_, false); }
   void SendStatus(std::span<const CallTarget> targets, Status status);
+  // `rival_time` is that of the handler that has answered the shard, or 0.
+  void SendCancellation(CallTarget target, Duration rival_time);
 
   [[nodiscard]] CoflowSpec MakeSpec() const;
   // The most shards that one relay serves; 1 if the gather uses no relays.
@@ -47,14 +50,21 @@ class RequestWriter {
   [[nodiscard]] size_t CountGroup(std::span<const CallTarget> targets) const;
   HostId ChooseRelay(const TargetList& targets);
   [[nodiscard]] RequestFrame MakeFrame(const ReplyGrant& grant) const;
+  [[nodiscard]] GatherStatusFrame MakeStatusFrame(Status status) const;
+  RequestBody& AddBody(RequestFrame& frame) const;
   // Returns the host to which it went.
-  HostId SendFrame(RequestFrame& frame, bool has_body);
+  HostId SendFrame(RequestFrame& frame);
+  [[nodiscard]] bool CanAcknowledge(HostId host) const {
+    return peers_.HasCapability(host, Capability::kHostHealth);
+  }
   [[nodiscard]] const PayloadRef& GetPayload(uint16_t shard_index) const {
     return request_.requests[request_.requests.size() > 1 ? shard_index : 0];
   }
 
   NodeServices& services_;
   Transmitter& transmitter_;
+  const Peers& peers_;
+  const ShardTable& table_;
   RequestRouter& router_;
   ReplicaSelector& selector_;
   const Demand& demand_;

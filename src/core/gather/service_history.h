@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "core/gather/budgets.h"
 #include "core/gather/queue_time_average.h"
 #include "core/services.h"
 
@@ -65,9 +66,11 @@ class ServiceHistory {
   [[nodiscard]] std::optional<Duration> GetTailHandlerTime() const { return tail_handler_time_; }
   LatencyEstimator& GetHandlerTime() { return handler_time_; }
   QueueTimeAverage& GetQueueTime() { return queue_time_; }
+  FailoverBudget& GetFailoverBudget() { return failover_budget_; }
 
  private:
   QueueTimeAverage queue_time_;
+  FailoverBudget failover_budget_;
   LatencyEstimator handler_time_;
   std::optional<Duration> tail_handler_time_;
   LogAverage reply_size_{1100};

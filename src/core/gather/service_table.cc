@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
@@ -31,8 +32,13 @@ Result<> ServiceTable::Register(RequestHandle handle, uint32_t uid, ServeRequest
   if (!is_new) {
     return MakeError(ErrorCode::kConflict, "request_id {} names a service", handle.request_id);
   }
+  const ServiceKey key = ComputeServiceKey(uid, request.service);
   position->second =
-      services_by_name_.try_emplace({uid, request.service}, services_, changed_services_).first;
+      services_by_name_
+          .try_emplace({uid, request.service}, services_, changed_services_, outliers_, key)
+          .first;
+  if (ended_services_.erase(key) > 0)
+    outliers_.ReportSelf(key, kGatherTuning.health.min_outlier_delay);
   Service& service = position->second->second;
   service.pool.Register(handle, std::move(request));
   service.RequestPoll();
@@ -77,6 +83,8 @@ std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint6
     if (service.pool.GetWorkerCount() == 0) AppendCalls(calls, service.queue.TakeCalls());
     if (service.pool.HasRegistrations()) continue;
     std::erase(changed_services_, &service);
+    if (ended_services_.size() == kMaxRegistrationsPerUser) ended_services_.clear();
+    ended_services_.insert(ComputeServiceKey(entry->first.first, entry->first.second));
     services_by_name_.erase(entry);
   }
   registrations_.erase(registrations.begin(), registrations.end());
@@ -148,6 +156,8 @@ std::vector<ServiceReport> ServiceTable::ListServices() const {
     ServiceReport& report = reports.emplace_back(ServiceReport{name.second, name.first});
     service.pool.FillReport(report);
     report.queued_count += service.queue.GetSize();
+    report.is_stalled = service.health.IsStalled();
+    report.is_outlier = service.health.IsOutlier();
   }
   return reports;
 }

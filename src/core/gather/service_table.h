@@ -1,6 +1,7 @@
 // The services that local clients have registered, and who may call them.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -11,10 +12,12 @@
 namespace coflow {
 
 struct Service {
-  Service(NodeServices& services, std::vector<Service*>& changed)
+  Service(NodeServices& services, std::vector<Service*>& changed, OutlierTable& outliers,
+          ServiceKey key)
       : changed_services(changed),
         user_loads(services),
-        pool(services, user_loads),
+        health(services, outliers, key),
+        pool(services, user_loads, health),
         queue(services, pool, user_loads, [this] { RequestPoll(); }) {}
 
   void RequestPoll() {
@@ -24,6 +27,7 @@ struct Service {
   std::vector<Service*>& changed_services;
   bool is_poll_due = false;
   UserLoads user_loads;
+  ServiceHealth health;
   WorkerPool pool;
   WorkerQueue queue;
 };
@@ -32,7 +36,8 @@ class ServiceTable {
  public:
   static constexpr size_t kMaxRegistrationsPerUser = 1024;
 
-  explicit ServiceTable(NodeServices& services) : services_(services) {}
+  ServiceTable(NodeServices& services, OutlierTable& outliers)
+      : services_(services), outliers_(outliers) {}
 
   Result<> Register(RequestHandle handle, uint32_t uid, ServeRequest request);
   // These apply to the registration of one request of `client`, or to all of its registrations.
@@ -70,6 +75,8 @@ class ServiceTable {
   RegistrationRange FindRegistrations(ClientId client, std::optional<uint64_t> request_id);
 
   NodeServices& services_;
+  OutlierTable& outliers_;
+  absl::flat_hash_set<ServiceKey> ended_services_;  // They start slowly if they return.
   std::vector<Service*> changed_services_;
   ServiceMap services_by_name_;
   RegistrationMap registrations_;  // By client and request id.

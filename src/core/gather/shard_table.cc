@@ -8,9 +8,8 @@ namespace {
 
 // Retries are frequent near the deadline, so a brief stall there must not hide a long transfer.
 bool WasMostlyTransferring(const Shard& shard) {
-  return shard.receiver &&
-         (shard.timeout_count <= 1 ||
-          shard.wait_time - shard.progress_time < (shard.wait_time - shard.start_time) / 8);
+  return shard.receiver && (!shard.is_silent || shard.wait_time - shard.progress_time <
+                                                    (shard.wait_time - shard.start_time) / 8);
 }
 
 FlowStage GetShardStage(const Shard& shard) {
@@ -28,7 +27,7 @@ FlowStage GetShardStage(const Shard& shard) {
     case ShardState::kFailed:
       return FlowStage::kFailed;
     default:
-      if (shard.timeout_count > 1 || shard.last_progress == CallProgress::kUnknown) {
+      if (shard.is_silent || shard.last_progress == CallProgress::kUnknown) {
         return FlowStage::kNoResponse;
       }
       return shard.progress_stage;
@@ -37,11 +36,23 @@ FlowStage GetShardStage(const Shard& shard) {
 
 }  // namespace
 
+void ShardTable::RecordProgress(Shard& shard, HostId host, const CallProgressFrame& frame,
+                                Time now) {
+  using enum CallProgress;
+  if (host != shard.host || frame.progress == kUnknown || frame.progress == kRepeated) return;
+  shard.progress_host = host;
+  shard.progress_time = now;
+  shard.progress_stage = frame.progress == kWaiting  ? FlowStage::kQueuedForWorker
+                         : frame.is_port_uncontended ? FlowStage::kTransferring
+                         : frame.progress == kQueued ? FlowStage::kQueuedAtSender
+                                                     : FlowStage::kHandlerRunning;
+}
+
 SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
   SlowFlow flow{.id = shard.index,
                 .sender = shard.host,
                 .stage = GetShardStage(shard),
-                .is_host_unreachable = shard.timeout_count > 2 && !WasMostlyTransferring(shard),
+                .is_host_unreachable = shard.is_silent && !WasMostlyTransferring(shard),
                 .request_count = shard.request_count};
   if (shard.request_count > 0) flow.requested_after = shard.start_time - start_time;
   // Just before the deadline, the lead can leave a working replica for one that has never answered.
@@ -66,19 +77,19 @@ SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
   return flow;
 }
 
-ShardTable::ShardTable(ServiceKey service, std::vector<ReplicaList> replicas,
+ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> replicas,
                        ReplicaSelector& selector, IngressPort& ingress)
-    : service_(service),
+    : terms_(terms),
       replicas_(std::move(replicas)),
-      replica_offset_(selector.TakeOffset(service, replicas_.front())),
+      replica_offset_(selector.TakeOffset(terms.service, replicas_.front())),
       selector_(selector),
       ingress_(ingress),
       shards_(replicas_.size()) {
   counts_[static_cast<size_t>(ShardState::kHeld)] = shards_.size();
   for (size_t index = 0; index < shards_.size(); ++index) {
     shards_[index].index = index;
+    has_replicas_ |= replicas_[index].size() > 1;
     SwitchReplica(shards_[index], 0);
-    shards_[index].first_host = shards_[index].host;
   }
 }
 
@@ -93,10 +104,10 @@ ReplicaSet ShardTable::GetReplicaSet(const Shard& shard, HostId host) const {
 }
 
 bool ShardTable::HasHealthyAlternative(const Shard& shard) const {
-  const ReplicaSet excluded = shard.failed_replicas | shard.rejecting_replicas;
+  const ReplicaSet excluded =
+      shard.failed_replicas | shard.rejecting_replicas | shard.left_replicas;
   return std::ranges::any_of(replicas_[shard.index], [&](HostId host) {
-    return host != shard.host && (GetReplicaSet(shard, host) & excluded) == 0 &&
-           !selector_.IsOutlier(service_, host);
+    return host != shard.host && (GetReplicaSet(shard, host) & excluded) == 0 && !IsAvoided(host);
   });
 }
 
@@ -117,7 +128,7 @@ void ShardTable::SetState(Shard& shard, ShardState state) {
 std::optional<HostId> ShardTable::AddReplica(Shard& shard, ReplicaSet excluded) {
   const ReplicaList& replicas = replicas_[shard.index];
   const std::optional<uint8_t> index =
-      selector_.Select(service_, replicas, replica_offset_, excluded);
+      selector_.Select(terms_, replicas, replica_offset_, excluded);
   if (!index) return std::nullopt;
   shard.chosen_replicas |= 1 << *index;
   return replicas[*index];
@@ -129,6 +140,9 @@ bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {
   shard.host = *host;
   shard.needs_body = true;
   shard.last_progress = CallProgress::kUnknown;
+  shard.EndSilence();
+  shard.expected_end_time = {};
+  if (shard.state == ShardState::kHeld) shard.first_host = *host;
   return true;
 }
 

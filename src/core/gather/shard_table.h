@@ -36,6 +36,27 @@ struct Shard {
     return receiver && receiver->GetTransfer().GetSender() == host;
   }
 
+  [[nodiscard]] bool IsAwaitingResponse() const {
+    return state >= ShardState::kAwaited && state != ShardState::kRetrying && !HasResult();
+  }
+  // `host` has not responded, and will do so by the ack delay if it has the request.
+  [[nodiscard]] bool OwesAcknowledgement() const {
+    return expects_ack && last_progress == CallProgress::kUnknown && !IsAnnounced();
+  }
+  [[nodiscard]] bool IsKnownToRun() const {
+    return last_progress == CallProgress::kRunning && !receiver;
+  }
+  [[nodiscard]] bool HasResponded(ReplicaSet replica) const {
+    return ((responding_replicas | failed_replicas | declining_replicas) & replica) != 0;
+  }
+  // `host` has been heard, or has been replaced.
+  void EndSilence() {
+    timeout_count = 0;
+    retry_time = kNever;
+    is_silent = false;
+  }
+  // The destination of the frame that carried the first grant.
+  [[nodiscard]] HostId GetRelay() const { return relays[relays[1] != kUnknownHost ? 1 : 0]; }
   // When the response of `host` is due if the call takes `call_time` there. It includes the waits
   // that the lead's plans chose, and retries do not move it. Requires a state after kUngranted.
   [[nodiscard]] Time GetDueTime(Duration call_time) const {
@@ -50,9 +71,20 @@ struct Shard {
   // The destinations of the first frame with the body, and of a separate first grant.
   std::array<HostId, 2> relays{kUnknownHost, kUnknownHost};
   ReplicaSet chosen_replicas = 0;     // All that have been `host`, or have had a hedge.
-  ReplicaSet rejecting_replicas = 0;  // Those whose plan has rejected the call.
+  ReplicaSet rejecting_replicas = 0;  // Those that have rejected or declined the call.
+  ReplicaSet declining_replicas = 0;
+  ReplicaSet left_replicas = 0;  // Those that were left as outliers, as silent or after a decline.
+  ReplicaSet responding_replicas = 0;  // Those that have said that they have the call.
+  ReplicaSet crashed_replicas = 0;     // Those that may have died of it.
+  HostId hedge_host = kUnknownHost;
   bool is_hedged = false;
-  bool is_dropped = false;  // The gather does not count on its reply.
+  bool has_failed_over = false;   // After an error.
+  bool has_had_loss = false;      // A retry has proven one, so its lateness is no fault of a host.
+  bool is_relay_bypassed = false;  // It was asked directly, because its group was silent.
+  bool expects_ack = false;       // `host` and its relay know RequestBody::ack_delay_us.
+  bool is_silent = false;         // `host` has owed a response for the silence timeout.
+  bool is_transfer_slow = false;  // Another replica's reply may replace the arriving one.
+  bool is_dropped = false;        // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
   bool has_second_pass = false;  // Replicas that had failed have been asked again.
   bool is_relayed = false;       // The first grant went through another host.
@@ -66,9 +98,12 @@ struct Shard {
   Time grant_time;                // When the port planned to receive the first grant's bytes.
   Duration lateness{};            // Of the announcement, after GetDueTime.
   Time progress_time;             // Of the last new bytes or CallProgressFrame.
-  Time silence_time;              // When `host` was sent the first retry that it has not answered.
-  Time wait_time;                 // When the wait for a response, or for more bytes, began.
-  PortWork reservation;           // At the ingress port, for granted bytes that have not arrived.
+  Time first_start_time;          // When `first_host` was sent the body.
+  Time retry_time = kNever;                // When `host` was sent the first retry that it has not answered.
+  Time expected_end_time;         // Of the call, as `host` has estimated it.
+  Time announcement_time;
+  Time wait_time;        // When the wait for a response, or for more bytes, began.
+  PortWork reservation;  // At the ingress port, for granted bytes that have not arrived.
   // From the request to its response, less the wait that the workers' plan chose.
   Duration response_delay{};
   uint64_t failed_checksum = 0;  // Of the last `mixed_reply_count` replies.
@@ -84,8 +119,8 @@ struct Shard {
 class ShardTable {
  public:
   // Chooses a replica for each shard.
-  ShardTable(ServiceKey service, std::vector<ReplicaList> replicas, ReplicaSelector& selector,
-             IngressPort& ingress);
+  ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> replicas,
+             ReplicaSelector& selector, IngressPort& ingress);
   ShardTable(const ShardTable&) = delete;
   ShardTable& operator=(const ShardTable&) = delete;
   ~ShardTable();
@@ -98,6 +133,13 @@ class ShardTable {
   std::optional<HostId> AddReplica(Shard& shard, ReplicaSet excluded);
   // The same, but that replica also becomes the shard's `host`.
   bool SwitchReplica(Shard& shard, ReplicaSet excluded);
+  // `host` has said that it has the call.
+  void RecordResponse(Shard& shard, HostId host) {
+    responded_count_ += shard.responding_replicas == 0;
+    shard.responding_replicas |= GetReplicaSet(shard, host);
+  }
+  // Keeps what `host` has said about its call, for DescribeShard.
+  static void RecordProgress(Shard& shard, HostId host, const CallProgressFrame& frame, Time now);
   // Reserves more port time if the shard has less than `work`.
   void ExtendReservation(Shard& shard, PortWork work);
   // Ends the shard's reservation except for `kept_work`.
@@ -105,11 +147,18 @@ class ShardTable {
 
   std::span<Shard> GetShards() { return shards_; }
   [[nodiscard]] std::span<const Shard> GetShards() const { return shards_; }
-  [[nodiscard]] ServiceKey GetServiceKey() const { return service_; }
+  [[nodiscard]] ServiceKey GetServiceKey() const { return terms_.service; }
   [[nodiscard]] uint32_t GetSize() const { return shards_.size(); }
   [[nodiscard]] uint32_t GetCount(ShardState state) const {
     return counts_[static_cast<size_t>(state)];
   }
+  // The shards that have been granted, and those of which a replica has responded.
+  [[nodiscard]] uint32_t GetRequestedCount() const {
+    return GetSize() - GetCount(ShardState::kHeld) - GetCount(ShardState::kUngranted);
+  }
+  [[nodiscard]] uint32_t GetRespondedCount() const { return responded_count_; }
+  // Whether any shard has several.
+  [[nodiscard]] bool HasReplicas() const { return has_replicas_; }
   // The set that holds only `host`; empty if it is no replica of the shard.
   [[nodiscard]] ReplicaSet GetReplicaSet(const Shard& shard, HostId host) const;
   [[nodiscard]] ReplicaList ListReplicas(const Shard& shard, ReplicaSet set) const;
@@ -118,20 +167,30 @@ class ShardTable {
   [[nodiscard]] bool HasReplicaOutside(const Shard& shard, ReplicaSet excluded) const {
     return std::cmp_less(std::popcount(excluded), replicas_[shard.index].size());
   }
-  // Whether the shard's host, or the service on it, is an outlier or silent.
-  [[nodiscard]] bool IsOnOutlier(const Shard& shard) const {
-    return selector_.IsOutlier(service_, shard.host);
+  // Whether the shard has a replica that it has not left, apart from its host.
+  [[nodiscard]] bool HasOtherReplica(const Shard& shard) const {
+    return has_replicas_ && HasReplicaOutside(shard, shard.left_replicas | shard.failed_replicas |
+                                                         GetReplicaSet(shard, shard.host));
   }
+  // Whether `host` is silent, or it or the service on it is an outlier that the others can replace.
+  [[nodiscard]] bool IsAvoided(HostId host) const { return selector_.IsAvoided(terms_, host); }
+  [[nodiscard]] bool IsOnOutlier(const Shard& shard) const { return IsAvoided(shard.host); }
   // Whether another replica is no outlier, and has neither failed nor rejected the call.
   [[nodiscard]] bool HasHealthyAlternative(const Shard& shard) const;
+  // By how much the shard's host is known to be late.
+  [[nodiscard]] Duration GetHostDelay(const Shard& shard) const {
+    return selector_.GetDelay(terms_.service, shard.host);
+  }
 
  private:
-  const ServiceKey service_;
+  const SelectionTerms terms_;
   const std::vector<ReplicaList> replicas_;
   const uint32_t replica_offset_;
   ReplicaSelector& selector_;
   IngressPort& ingress_;
   std::vector<Shard> shards_;
+  uint32_t responded_count_ = 0;
+  bool has_replicas_ = false;
   std::array<uint32_t, static_cast<size_t>(ShardState::kFailed) + 1> counts_{};
 };
 

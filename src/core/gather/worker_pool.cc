@@ -30,6 +30,7 @@ void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
                        : std::pair(time, std::optional<Time>()),
                  worker_count});
   worker_count_ += worker_count;
+  health_.ResetStall();
   if (newer && (!awaited_list_ || newer->registration_time > awaited_list_->registration_time)) {
     newer->expiry = std::min(newer->expiry.value_or(kNever), services_.now + kRenewalTimeout);
     awaited_list_ = std::move(newer);
@@ -102,13 +103,17 @@ bool WorkerPool::CanDeliver() const {
   });
 }
 
-bool WorkerPool::HasSpareWorker() const {
+uint32_t WorkerPool::CountBusyWorkers() const {
   uint32_t busy_count = 0;
   for (const Registration& registration : registrations_) {
     if (!registration.is_retired)
       busy_count += std::min(registration.held_count, registration.worker_count);
   }
-  return busy_count < kGatherTuning.pool.spare_worker_share * worker_count_;
+  return busy_count;
+}
+
+bool WorkerPool::HasSpareWorker() const {
+  return CountBusyWorkers() < kGatherTuning.pool.spare_worker_share * worker_count_;
 }
 
 void WorkerPool::Deliver(Call& call, Duration expected_time) {
@@ -120,6 +125,9 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
       });
   COFLOW_CHECK(!registration.is_retired);
   ++registration.held_count;
+  // Before its first answer, a service is stalled only when a call has outlasted its timeout.
+  if (CountBusyWorkers() == worker_count_)
+    health_.RecordSaturation(sample_count_ == 0 ? call.timeout : expected_time);
   SetState(call.state, CallState::kRunning);
   const Duration queue_time = services_.now - call.arrival_time;
   call.queue_time_us = queue_time / 1us;
@@ -142,11 +150,15 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
                                        .is_hedge = call.spare_reason == SpareReason::kHedge});
 }
 
-void WorkerPool::Cancel(const Call& call) {
+void WorkerPool::Cancel(const Call& call, Duration rival_time) {
   const auto found = deliveries_.find(call.call_id);
   Delivery& delivery = found->second;
   services_.environment.SendReply(delivery.registration->handle, CallCancelled{call.call_id});
   delivery.call = nullptr;
+  if (rival_time > Duration::zero() &&
+      !health_.RecordRivalAnswer(services_.now - delivery.time, rival_time)) {
+    delivery.rival_time = rival_time;
+  }
   if (!delivery.holds_worker) deliveries_.erase(found);
 }
 
@@ -163,6 +175,7 @@ const Call* WorkerPool::FindCall(uint64_t call_id) const {
 void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative) {
   delivery.holds_worker = false;
   --delivery.registration->held_count;
+  health_.RecordRelease(handler_time, CountBusyWorkers() == worker_count_);
   user_loads_.NoteQuery(delivery.uid, {}, handler_time / std::max(worker_count_, 1U), 0);
   handler_seconds_.AddValue(handler_time / 1.0s);
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
@@ -195,6 +208,9 @@ Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
   const Time start_time = std::clamp(answer.start_time, delivery.time, services_.now);
   const Time end_time = std::clamp(answer.end_time, start_time, services_.now);
   if (call != nullptr) call->handler_time_us = (end_time - start_time) / 1us;
+  health_.RecordAnswer(end_time - start_time, /*was_cancelled=*/call == nullptr);
+  if (delivery.rival_time > Duration::zero())
+    health_.RecordRivalAnswer(end_time - start_time, delivery.rival_time);
   if (delivery.holds_worker) {
     mean_answer_delay_ +=
         (services_.now - end_time - mean_answer_delay_) / kGatherTuning.pool.mean_window;
@@ -243,6 +259,14 @@ HandlerTimePrediction WorkerPool::Predict(const Call& call) const {
   prediction.mean += idle_time;
   prediction.high += idle_time;
   return prediction;
+}
+
+Duration WorkerPool::EstimateRemainingTime(const Call& call) const {
+  const Duration age = services_.now - call.arrival_time;
+  const Duration queue_time =
+      call.state == CallState::kRunning ? call.queue_time_us * 1us : age + 2 * mean_queue_time_;
+  // A call that has outrun its prediction may need half of its age again.
+  return std::max(queue_time + Predict(call).high - age, age / 2);
 }
 
 void WorkerPool::FillReport(ServiceReport& report) const {

@@ -10,14 +10,15 @@
 #include <list>
 
 #include "core/gather/call.h"
+#include "core/gather/service_health.h"
 #include "core/port/user_loads.h"
 
 namespace coflow {
 
 class WorkerPool {
  public:
-  WorkerPool(NodeServices& services, UserLoads& user_loads)
-      : services_(services), user_loads_(user_loads) {}
+  WorkerPool(NodeServices& services, UserLoads& user_loads, ServiceHealth& health)
+      : services_(services), user_loads_(user_loads), health_(health) {}
 
   void Register(RequestHandle handle, ServeRequest request);
   // The registration gets no further call. Returns false if it was retired already.
@@ -30,8 +31,8 @@ class WorkerPool {
   [[nodiscard]] bool HasSpareWorker() const;
   // Requires CanDeliver. `expected_time` is the call's predicted handler time.
   void Deliver(Call& call, Duration expected_time);
-  // Tells the client, and forgets `call`.
-  void Cancel(const Call& call);
+  // Tells the client, and forgets `call`. `rival_time` is that of GatherStatusFrame.
+  void Cancel(const Call& call, Duration rival_time);
   [[nodiscard]] bool HasDelivered(ClientId client, uint64_t call_id) const;
   // Null once the call is answered or cancelled.
   [[nodiscard]] const Call* FindCall(uint64_t call_id) const;
@@ -43,6 +44,8 @@ class WorkerPool {
   void ListBusyTimes(std::vector<Duration>& busy_times) const;
   // The times include what a worker loses between two calls.
   [[nodiscard]] HandlerTimePrediction Predict(const Call& call) const;
+  // A time within which the waiting or running `call` will probably end.
+  [[nodiscard]] Duration EstimateRemainingTime(const Call& call) const;
 
   [[nodiscard]] bool HasRegistrations() const { return !registrations_.empty(); }
   // Of the newest registration that is not retired; null if there is none.
@@ -77,14 +80,17 @@ class WorkerPool {
     // The calls that the registration held with this one, for each of its workers; at least 1.
     double depth;
     bool holds_worker = true;
+    Duration rival_time{};  // Of a cancelled call that ServiceHealth has yet to judge.
   };
 
+  [[nodiscard]] uint32_t CountBusyWorkers() const;
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
   void AnnounceAccessList();
   void ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative);
 
   NodeServices& services_;
   UserLoads& user_loads_;
+  ServiceHealth& health_;
   std::list<Registration> registrations_;           // From the oldest to the newest.
   absl::btree_map<uint64_t, Delivery> deliveries_;  // By call id.
   std::optional<AccessList> awaited_list_;

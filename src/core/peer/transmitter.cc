@@ -94,6 +94,10 @@ void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
       outbox.frames.size() + piggyback_frames_.size() <= GetMaxControlSize(peer)) {
     outbox.frames.insert(outbox.frames.begin(), piggyback_frames_.begin(), piggyback_frames_.end());
   }
+  if (!outbox.frames.empty() && outbox.frames.size() < GetMaxControlSize(peer)) {
+    const Bytes outliers = encode_outliers_(peer, GetMaxControlSize(peer) - outbox.frames.size());
+    outbox.frames.insert(outbox.frames.begin(), outliers.begin(), outliers.end());
+  }
   SendControl({.peer = peer, .queue = queue}, outbox.frames);
   outbox.frames.clear();
   outbox.timer.Stop();
@@ -135,9 +139,15 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
   const size_t size = posted.size() + frame.size() + payload.size();
   const Bytes piggyback =
       size + piggyback_frames_.size() <= GetMaxControlSize(peer) ? piggyback_frames_ : Bytes();
+  const size_t used_size = piggyback.size() + size;
+  const size_t max_size =
+      used_size <= GetMaxControlSize(peer) ? GetMaxControlSize(peer) : GetMaxPlaintextSize(peer);
+  const Bytes outliers = encode_outliers_(peer, max_size - std::min(used_size, max_size));
   std::byte* output = Reserve(peer).data();
-  for (const Bytes part : {piggyback, posted, frame, payload}) output = CopyBytes(part, output);
-  Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()}, piggyback.size() + size);
+  for (const Bytes part : {outliers, piggyback, posted, frame, payload})
+    output = CopyBytes(part, output);
+  Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()},
+         outliers.size() + used_size);
   if (posted.empty()) return;
   found->second->frames.clear();
   FlushOutbox(peer, queue);

@@ -61,6 +61,10 @@ class Transmitter {
 
   // These encoded frames precede the others in every datagram that has room for them.
   void SetPiggybackFrames(std::vector<std::byte> frames) { piggyback_frames_ = std::move(frames); }
+  // `encode` returns a further such frame of at most `room` bytes for a datagram to `peer`, or
+  // none.
+  using FrameSource = std::function<Bytes(HostId peer, size_t room)>;
+  void SetOutlierSource(FrameSource encode) { encode_outliers_ = std::move(encode); }
   void FlushPosted();
   // Moves the next loopback datagram to `datagram`; returns false if there is none.
   bool TakeLoopback(std::vector<std::byte>& datagram);
@@ -128,6 +132,7 @@ class Transmitter {
   absl::flat_hash_map<HostId, PathMtu> path_mtus_;
   std::vector<std::byte> piggyback_frames_;
   std::function<void()> refresh_piggyback_frames_ = [] {};
+  FrameSource encode_outliers_ = [](HostId /*peer*/, size_t /*room*/) { return Bytes(); };
   std::vector<std::byte> frame_buffer_;
   std::vector<std::byte> loopback_buffer_;
   std::deque<std::vector<std::byte>> loopback_;

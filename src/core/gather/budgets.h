@@ -1,0 +1,94 @@
+// The budgets from which a lead pays for each datagram or call beyond the first request of a shard.
+// They keep its remedies from multiplying the load of a host that is only slow. See
+// journal/recovery-budgets.md.
+#pragma once
+
+#include <algorithm>
+
+#include "base/options.h"
+#include "core/gather/gather_tuning.h"
+
+namespace coflow {
+
+// For retries. Silence does not prove a loss, since a starved host is silent too. So first requests
+// fill the budget only slowly and by half, and proven losses quickly.
+class RetryBudget {
+ public:
+  void AddRequests(size_t request_count) {
+    AddTokens(kGatherTuning.recovery.retries_per_request * request_count, kCapacity / 2);
+  }
+  void RecordLoss() {
+    token_count_ = std::max(token_count_, kCapacity / 4);
+    AddTokens(kGatherTuning.recovery.retries_per_loss, kCapacity);
+  }
+  // Each reason to doubt a loss keeps a retry from a further quarter of the budget.
+  bool TryTakeToken(int doubt_count) {
+    if (token_count_ < 1 + doubt_count * kCapacity / 4) return false;
+    --token_count_;
+    return true;
+  }
+
+ private:
+  static constexpr double kCapacity = 64;
+
+  void AddTokens(double count, double limit) {
+    token_count_ = std::max(token_count_, std::min(token_count_ + count, limit));
+  }
+
+  double token_count_ = kCapacity / 2;
+};
+
+// For requests to a second replica while the first may still answer. First requests fill it, so
+// hedging adds a bounded share of load in an overload.
+//
+// A call can be late because it is expensive, or because the lead itself is slow. A hedge then only
+// adds load, and loses. So the budget fills slowly while few hedges win.
+class HedgeBudget {
+ public:
+  explicit HedgeBudget(const GatherParameters& parameters)
+      : parameters_(parameters), token_count_(parameters.hedge_burst_count / 4.0) {}
+
+  void AddRequests(size_t request_count) {
+    const double rate_share = std::min(1.0, kMinRateShare + win_share_ / kFullRateWinShare);
+    token_count_ = std::min<double>(token_count_, parameters_.hedge_burst_count) +
+                   parameters_.hedge_share * rate_share * request_count;
+  }
+  // The last tokens are kept for urgent hedges.
+  bool TryTakeToken(bool is_urgent) {
+    if (token_count_ < 1 + (is_urgent ? 0 : parameters_.hedge_burst_count / 8.0)) return false;
+    --token_count_;
+    win_share_ -= win_share_ / kWindow;
+    return true;
+  }
+  // A hedge has delivered its shard's reply.
+  void RecordWin() { win_share_ += 1.0 / kWindow; }
+
+ private:
+  static constexpr int kWindow = kGatherTuning.recovery.hedge_win_window;
+  static constexpr double kFullRateWinShare = kGatherTuning.recovery.full_budget_win_share;
+  static constexpr double kMinRateShare = kGatherTuning.recovery.min_budget_share;
+
+  const GatherParameters& parameters_;
+  double token_count_;
+  double win_share_ = kFullRateWinShare;  // A moving average.
+};
+
+// For failovers after errors, of one service. Only a failover that fails again is charged, so any
+// number of calls can leave bad replicas, but an error that all replicas return costs few calls.
+class FailoverBudget {
+ public:
+  void AddRequests(size_t request_count) {
+    AddTokens(kGatherTuning.recovery.failovers_per_request * request_count);
+  }
+  void RecordFailover(bool has_succeeded) { AddTokens(has_succeeded ? 1 : -1); }
+  [[nodiscard]] bool HasToken() const { return token_count_ >= 1; }
+
+ private:
+  static constexpr double kCapacity = 32;
+
+  void AddTokens(double count) { token_count_ = std::clamp(token_count_ + count, 0.0, kCapacity); }
+
+  double token_count_ = kCapacity;
+};
+
+}  // namespace coflow

@@ -1,0 +1,45 @@
+// Finds out by Pings whether this lead can reach a host. Only a Pong counts, because it shows that
+// the path works in both directions, and the host is avoided until then.
+#pragma once
+
+#include "core/gather/delay_model.h"
+#include "core/gather/outlier_table.h"
+
+namespace coflow {
+
+class HostProber {
+ public:
+  HostProber(NodeServices& services, Peers& peers, OutlierTable& outliers, const DelayModel& delays)
+      : services_(services), peers_(peers), outliers_(outliers), delays_(delays) {}
+
+  // Sends a Ping, unless a recent one is unanswered. With `are_others_timely`, the lead knows that
+  // the fault is not its own, so it tells the OutlierTable if no Pong comes.
+  void ProbeHost(HostId host, bool are_others_timely);
+  // `host` has answered a call.
+  void RecordResponse(HostId host) {
+    if (!probes_.empty()) probes_.erase(host);
+  }
+  // Whether `host` has left a Ping unanswered.
+  [[nodiscard]] bool IsAwaited(HostId host);
+  // The same, or if it has shut down or has never been heard.
+  [[nodiscard]] bool IsSilent(HostId host);
+
+ private:
+  struct Probe {
+    Time start_time;  // Of the first unanswered Ping.
+    Time ping_time;   // Of the last.
+    bool are_others_timely = false;
+  };
+
+  void AccuseSilentHosts();
+
+  NodeServices& services_;
+  Peers& peers_;
+  OutlierTable& outliers_;
+  const DelayModel& delays_;
+  absl::flat_hash_map<HostId, Probe> probes_;
+  std::deque<std::pair<Time, HostId>> pings_;  // Those whose timeout has not passed, oldest first.
+  Timer timer_{services_.timers, [this] { AccuseSilentHosts(); }};
+};
+
+}  // namespace coflow

@@ -1,0 +1,188 @@
+#include "core/gather/outlier_table.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kMaxEntryCount = 8192;
+// An update that each host sends this often misses one host in e^12.
+constexpr int kSendCount = 12;
+// Each frame also repeats this many entries, for the hosts that were idle when those changed.
+constexpr size_t kRepeatedEntryCount = 4;
+
+uint16_t ConvertToMilliseconds(Duration time) {
+  return std::min<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(time).count(), UINT16_MAX);
+}
+
+}  // namespace
+
+// Hosts have no rack label yet, so each counts as a rack of its own.
+OutlierTable::Rack OutlierTable::GetRack(HostId host) { return host; }
+
+bool OutlierTable::IsLive(Time evidence_time) const {
+  return evidence_time > services_.now - kOutlierLifetime;
+}
+
+OutlierTable::Entry* OutlierTable::FindOrInsert(const OutlierKey& key) {
+  if (entries_.size() >= kMaxEntryCount && !entries_.contains(key)) return nullptr;
+  return &entries_[key];
+}
+
+std::optional<Outlier> OutlierTable::Find(const OutlierKey& key) const {
+  if (entries_.empty()) return std::nullopt;
+  const auto found = entries_.find(key);
+  if (found == entries_.end()) return std::nullopt;
+  const Time time = std::max(found->second.shared_time, found->second.own_time);
+  if (!IsLive(time)) return std::nullopt;
+  return Outlier{services_.now - time, found->second.delay};
+}
+
+bool OutlierTable::AreMostHostsLate() const {
+  return 2 * late_host_count_ > services_.options.membership->link_mbps.size();
+}
+
+size_t OutlierTable::CountOutliers() const {
+  return std::ranges::count_if(entries_,
+                               [&](const auto& entry) { return Find(entry.first).has_value(); });
+}
+
+void OutlierTable::ReportSelf(std::optional<ServiceKey> service, Duration delay) {
+  const OutlierKey key{services_.options.host, service};
+  Entry* entry = FindOrInsert(key);
+  if (entry == nullptr) return;
+  if (entry->shared_time > services_.now - kOutlierConfirmationInterval && delay <= 2 * entry->delay)
+    return;
+  ++services_.metrics.outlier_reports;
+  MergeSharedEvidence(*entry, {key, std::nullopt, services_.now, delay});
+}
+
+void OutlierTable::Accuse(const OutlierKey& key, Duration delay) {
+  Entry* entry = FindOrInsert(key);
+  if (entry == nullptr) return;
+  // One word is enough to correct the delay of a shared entry, but does not prolong it.
+  if (IsLive(entry->shared_time) && delay > 2 * entry->delay)
+    MergeSharedEvidence(*entry, {key, std::nullopt, entry->shared_time, delay});
+  if (entry->shared_time > services_.now - kOutlierConfirmationInterval) return;
+  if (IsLive(std::exchange(entry->accusation_time, services_.now)) || IsLive(entry->shared_time)) {
+    entry->delay = IsLive(entry->own_time) && delay != kNoAnswer
+                       ? std::max(delay, entry->delay - entry->delay / 8)
+                       : delay;
+    entry->own_time = services_.now;
+  }
+  MergeWitness(*entry, {key, services_.options.host, services_.now, delay});
+}
+
+void OutlierTable::MergeSharedEvidence(Entry& entry, const Evidence& evidence) {
+  // Copies of one record have somewhat different times, since each hop rounds its age up.
+  const Duration tolerance = kOutlierConfirmationInterval / 2;
+  const bool is_newer = evidence.time - tolerance > entry.shared_time;
+  const bool is_worse =
+      evidence.time + tolerance > entry.shared_time && evidence.delay > 2 * entry.delay;
+  if (!is_newer && !is_worse) return;
+  entry.shared_time = std::max(entry.shared_time, evidence.time);
+  entry.delay = evidence.delay;
+  QueueUpdate(evidence);
+}
+
+void OutlierTable::MergeWitness(Entry& entry, const Evidence& evidence) {
+  const auto counts = [&](Time time) {
+    return IsLive(time) && time - kOutlierConfirmationInterval / 2 > entry.shared_time;
+  };
+  // An outlier sees everyone else late.
+  if (!counts(evidence.time) || Find({*evidence.witness})) return;
+  const Rack rack = GetRack(*evidence.witness);
+  auto* slot = std::ranges::find(entry.witnesses, rack, &Witness::rack);
+  if (slot == entry.witnesses.end()) {
+    slot = std::ranges::min_element(entry.witnesses, {}, &Witness::time);
+    if (counts(slot->time)) {
+      const Time time = std::max({evidence.time, entry.witnesses[0].time, entry.witnesses[1].time});
+      return MergeSharedEvidence(entry, {evidence.key, std::nullopt, time, evidence.delay});
+    }
+  } else if (evidence.time - kOutlierConfirmationInterval < slot->time) {
+    return;
+  }
+  *slot = {rack, evidence.time};
+  QueueUpdate(evidence);
+}
+
+void OutlierTable::QueueUpdate(const Evidence& evidence) {
+  if (updates_.size() == kMaxEntryCount) updates_.pop_back();
+  updates_.push_front({evidence, kSendCount});
+}
+
+void OutlierTable::HandleFrame(HostId peer, const OutlierFrame& frame) {
+  const std::optional<Time> sent_time =
+      peers_.ConvertToEarliestTime(peer, peers_.GetBootId(peer), frame.sent_time);
+  if (!sent_time) return;
+  for (const OutlierRecord& record : frame.records) {
+    const Evidence evidence{{record.host, record.service},
+                            record.witness,
+                            *sent_time - record.age_ms * 1ms,
+                            record.delay_ms * 1ms};
+    Entry* entry = IsLive(evidence.time) ? FindOrInsert(evidence.key) : nullptr;
+    if (entry == nullptr) continue;
+    evidence.witness ? MergeWitness(*entry, evidence) : MergeSharedEvidence(*entry, evidence);
+  }
+}
+
+void OutlierTable::AppendRecord(const Evidence& evidence) {
+  frame_.records.push_back({evidence.key.host, evidence.key.service, evidence.witness,
+                            ConvertToMilliseconds(services_.now - evidence.time),
+                            ConvertToMilliseconds(evidence.delay)});
+}
+
+void OutlierTable::AppendUpdates(size_t max_count) {
+  for (size_t count = std::min(max_count, updates_.size()); count > 0; --count) {
+    Update update = updates_.front();
+    updates_.pop_front();
+    const Evidence& evidence = update.evidence;
+    const auto found = entries_.find(evidence.key);
+    if (found == entries_.end() || !IsLive(evidence.time)) continue;
+    const Time shared_time = found->second.shared_time;
+    if (evidence.witness ? shared_time >= evidence.time
+                         : shared_time > evidence.time + kOutlierConfirmationInterval / 2) {
+      continue;
+    }
+    AppendRecord(evidence);
+    if (--update.remaining_send_count > 0) updates_.push_back(update);
+  }
+}
+
+void OutlierTable::AppendNextEntries(size_t max_count) {
+  auto next = entries_.lower_bound(next_key_);
+  for (; max_count > 0 && next != entries_.end(); --max_count) {
+    const auto& [key, entry] = *next;
+    if (IsLive(entry.shared_time)) {
+      AppendRecord({key, std::nullopt, entry.shared_time, entry.delay});
+      pass_late_host_count_ += !key.service && entry.delay != kNoAnswer;
+    }
+    const bool is_needed = IsLive(std::max({entry.shared_time, entry.accusation_time,
+                                            entry.witnesses[0].time, entry.witnesses[1].time}));
+    next = is_needed ? std::next(next) : entries_.erase(next);
+  }
+  if (next == entries_.end()) late_host_count_ = std::exchange(pass_late_host_count_, 0);
+  next_key_ = next == entries_.end() ? OutlierKey{.host = 0} : next->first;
+}
+
+Bytes OutlierTable::EncodeFrame(HostId peer, size_t room) {
+  if (entries_.empty() || room < kMaxOutlierHeaderBytes + kMaxOutlierRecordBytes ||
+      peer == services_.options.host) {
+    return {};
+  }
+  // One frame is enough for a run of datagrams to one peer.
+  const std::pair datagram(peer, services_.now);
+  if (std::exchange(last_datagram_, datagram) == datagram ||
+      !peers_.HasCapability(peer, Capability::kHostHealth)) {
+    return {};
+  }
+  const size_t max_count =
+      std::min((room - kMaxOutlierHeaderBytes) / kMaxOutlierRecordBytes, kMaxOutlierRecordCount);
+  frame_.sent_time = services_.now;
+  frame_.records.clear();
+  AppendUpdates(max_count);
+  AppendNextEntries(std::min(max_count - frame_.records.size(), kRepeatedEntryCount));
+  encoded_frame_.clear();
+  if (!frame_.records.empty()) coflow::EncodeFrame(encoded_frame_, frame_);
+  return encoded_frame_;
+}
+
+}  // namespace coflow

@@ -1,0 +1,115 @@
+// The hosts and services that are much later than their peers, as all hosts have seen them.
+//
+// A lead calls a given host too rarely to know its state, so the table is shared: its changes ride
+// on datagrams that are sent anyway. An entry applies to every lead once its host has reported it,
+// or leads in three racks have. Each record has the time of its evidence, which a hop can only make
+// older, so an entry expires unless it is confirmed. See journal/outlier-table.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "core/gather/gather_tuning.h"
+#include "core/peer/peers.h"
+
+namespace coflow {
+
+// A hash of a service's owner and name.
+using ServiceKey = uint64_t;
+
+inline ServiceKey ComputeServiceKey(uint32_t owner_uid, std::string_view name) {
+  return ComputeChecksum(AsBytes(name)) + owner_uid;
+}
+
+// A host, or one service on it.
+struct OutlierKey {
+  HostId host = kUnknownHost;
+  std::optional<ServiceKey> service;
+
+  bool operator<(const OutlierKey& other) const {
+    return std::tie(host, service) < std::tie(other.host, other.service);
+  }
+};
+
+inline constexpr Duration kOutlierLifetime = kGatherTuning.health.outlier_lifetime;
+// Evidence that is at least this much newer than an entry confirms it.
+inline constexpr Duration kOutlierConfirmationInterval = kOutlierLifetime / 5;
+// The delay of an outlier that does not answer, or only with errors.
+inline constexpr Duration kNoAnswer{};
+
+struct Outlier {
+  Duration age{};    // Of the newest evidence; less than kOutlierLifetime.
+  Duration delay{};  // By how much it is late, or kNoAnswer.
+};
+
+class OutlierTable {
+ public:
+  OutlierTable(NodeServices& services, Peers& peers) : services_(services), peers_(peers) {}
+
+  // This host, or its `service`, is late by `delay`.
+  void ReportSelf(std::optional<ServiceKey> service, Duration delay);
+  // This lead has seen that of another host. Its own second such word makes an outlier for itself.
+  void Accuse(const OutlierKey& key, Duration delay);
+
+  [[nodiscard]] std::optional<Outlier> Find(const OutlierKey& key) const;
+  // If this is true, lateness is no fault of single hosts.
+  [[nodiscard]] bool AreMostHostsLate() const;
+  [[nodiscard]] size_t CountOutliers() const;
+
+  void HandleFrame(HostId peer, const OutlierFrame& frame);
+  // The encoded frame for a datagram to `peer` that has `room` bytes left. It is empty while there
+  // are no outliers, and valid until the next call.
+  Bytes EncodeFrame(HostId peer, size_t room);
+
+ private:
+  using Rack = uint16_t;
+  struct Witness {
+    Rack rack;
+    Time time;
+  };
+  struct Entry {
+    Time shared_time = Time::min();
+    Time own_time = Time::min();         // Of this lead's last word, if that was not its first.
+    Time accusation_time = Time::min();  // Of this lead's last word.
+    Duration delay{};
+    // A third one makes the entry shared.
+    std::array<Witness, 2> witnesses{{{0, Time::min()}, {0, Time::min()}}};
+  };
+  struct Evidence {
+    OutlierKey key;
+    std::optional<HostId> witness;
+    Time time;
+    Duration delay{};
+  };
+  struct Update {
+    Evidence evidence;
+    int remaining_send_count = 0;
+  };
+
+  [[nodiscard]] static Rack GetRack(HostId host);
+  [[nodiscard]] bool IsLive(Time evidence_time) const;
+  // Null if the table is full.
+  Entry* FindOrInsert(const OutlierKey& key);
+  // Queues `evidence` for other hosts if it is new to this one.
+  void MergeSharedEvidence(Entry& entry, const Evidence& evidence);
+  void MergeWitness(Entry& entry, const Evidence& evidence);
+  void QueueUpdate(const Evidence& evidence);
+  void AppendRecord(const Evidence& evidence);
+  void AppendUpdates(size_t max_count);
+  // Also erases the expired entries that it passes.
+  void AppendNextEntries(size_t max_count);
+
+  NodeServices& services_;
+  Peers& peers_;
+  absl::btree_map<OutlierKey, Entry> entries_;
+  std::deque<Update> updates_;
+  OutlierKey next_key_;              // Where AppendNextEntries continues.
+  size_t late_host_count_ = 0;       // As of the last full pass of AppendNextEntries.
+  size_t pass_late_host_count_ = 0;  // So far in the current pass.
+  std::pair<HostId, Time> last_datagram_{kUnknownHost, Time::min()};
+  OutlierFrame frame_;
+  std::vector<std::byte> encoded_frame_;
+};
+
+}  // namespace coflow
