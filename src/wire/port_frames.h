@@ -16,7 +16,7 @@ enum class ProbeRole : uint8_t {
 };
 
 // Measures the queue that payload meets at one port of the requester; see
-// core/port/path_estimator.h. The responder returns the frame with another `role`. It travels in
+// core/port/fabric_estimator.h. The responder returns the frame with another `role`. It travels in
 // `queue` in the direction of that port, and in the control queue in the other direction.
 struct QueueProbeFrame {
   ProbeRole role = ProbeRole::kRequest;
@@ -61,6 +61,7 @@ struct ControllerState {
   uint8_t delay = 0;
   uint16_t baseline = 0;
   uint8_t expired_share = 0;
+  uint32_t peak_delay_ms = 0;  // 0 from release 0.6.0.
 };
 
 // Any host to any host: the state of the overload controller of `scope`.
@@ -75,6 +76,8 @@ struct ThresholdFrame {
   void Serialize(Codec& codec) {
     codec(scope.uid, scope.service, scope.role, scope.host, author, age_ms, user_share,
           state.threshold, state.timeout_ms, state.delay, state.baseline, state.expired_share);
+    if (Codec::kIsDecoder || state.peak_delay_ms != 0)
+      SerializeTrailingFields(codec, state.peak_delay_ms);
     codec.Require(scope.role <= HostRole::kParticipant);
   }
 };

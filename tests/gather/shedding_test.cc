@@ -18,6 +18,8 @@ class SheddingTest : public testing::Test {
     double rate = 0;
     std::vector<HostId> leads{0};
     std::vector<HostId> shards{1, 2, 3};
+    uint32_t random_shard_count = 0;  // If nonzero, each gather calls this many of `shards`.
+    Duration callback_delay{};
     std::string service = "search";
     Duration timeout = 100ms;
     uint32_t uid = 1;
@@ -34,6 +36,8 @@ class SheddingTest : public testing::Test {
   static constexpr double kCapacity = 500;
 
   void Start(HostId host_count = 8, bool is_shedding_enabled = true) {
+    loads_.clear();
+    idle_times_.clear();
     SimulatedClusterOptions options{
         .host_count = host_count, .fabric = {.link_mbps = 10'000}, .store_kind = StoreKind::kNone};
     options.node.is_shedding_enabled = is_shedding_enabled;
@@ -72,7 +76,13 @@ class SheddingTest : public testing::Test {
                           .weight = load.weight,
                           .requests = {MemoryPayload::Copy({})},
                           .shedding_rank = load.rank};
-    for (const HostId host : load.shards) request.shards.push_back({host});
+    std::vector<HostId> hosts = load.shards;
+    if (load.random_shard_count > 0) {
+      std::ranges::shuffle(hosts, random_);
+      hosts.resize(load.random_shard_count);
+    }
+    for (const HostId host : hosts) request.shards.push_back({host});
+    request.callback_delay = load.callback_delay;
     load.offered_count += load.is_counted;
     lead.SetUid(load.uid);
     lead.Submit(std::move(request), [&load, is_counted = load.is_counted](const NodeReply& reply) {
@@ -180,6 +190,45 @@ TEST_F(SheddingTest, SlowHostDoesNotShedTheGathersThatAvoidIt) {
   Run(2s, 2s);
   EXPECT_GT(involved.complete_count, 0.7 * 2 * kCapacity / 5);
   EXPECT_EQ(uninvolved.complete_count, uninvolved.offered_count);
+}
+
+TEST_F(SheddingTest, SeveralSlowHostsDoNotShedTheGathersThatAvoidThem) {
+  Start(/*host_count=*/24);
+  std::vector<HostId> hosts;
+  for (HostId host = 1; host < 24; ++host) {
+    service_times[host] = host <= 4 ? 10 * kServiceTime : kServiceTime / 10;
+    hosts.push_back(host);
+  }
+  AddLoad({.rate = kCapacity, .shards = hosts, .random_shard_count = 20});
+  const Load& uninvolved = AddLoad({.rate = 5, .shards = {5, 6, 7}});
+  Run(0s, 6s);
+  EXPECT_EQ(uninvolved.complete_count, uninvolved.offered_count);
+}
+
+TEST_F(SheddingTest, SlowLeadDoesNotBlameTheHostsThatItCalls) {
+  Start();
+  for (const HostId host : {1, 2, 3}) service_times[host] = 100us;
+  Load& slow = AddLoad({.rate = 2000});
+  const Load& other = AddLoad({.rate = 10, .leads = {7}});
+  Run(0s, 500ms);
+  slow.callback_delay = 150ms;
+  Run(0s, 4s);
+  EXPECT_GT(slow.shed_count, 0);
+  EXPECT_EQ(other.complete_count, other.offered_count);
+}
+
+TEST_F(SheddingTest, TimeoutsBelowTheHandlersTimeShedNoFeasibleGather) {
+  for (const HostId lead : {0, 7}) {
+    for (const Duration timeout : {45ms, 100ms, 300ms}) {
+      Start();
+      for (const HostId host : {1, 2, 3}) service_times[host] = 1us;
+      draw_unqueued_time = [] { return 30ms; };
+      AddLoad({.rate = 200, .timeout = 20ms});
+      const Load& feasible = AddLoad({.rate = 20, .leads = {lead}, .timeout = timeout});
+      Run(1s, 4s);
+      EXPECT_EQ(feasible.shed_count, 0) << lead << ", " << timeout / 1ms << " ms";
+    }
+  }
 }
 
 TEST_F(SheddingTest, OverloadedLeadDoesNotShedTheGathersOfAnother) {

@@ -87,7 +87,8 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   const GatherId id{services_.options.host, services_.options.boot_id, ++last_sequence_};
   Query query = DescribeQuery(request, uid, id.GetKey());
   query.age = MeasureAge(handle.client, request);
-  if (const auto cause = CheckGather(resources_.ports.GetShedder(), query, request)) {
+  if (const auto cause =
+          CheckGather(resources_.ports.GetShedder(), resources_.model.selector, query, request)) {
     ReportShedGather(services_, handle, query, request, *cause);
     return {};
   }

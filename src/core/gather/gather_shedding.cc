@@ -29,23 +29,22 @@ Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey
       .timeout = request.timeout};
 }
 
-std::optional<DemotionCause> CheckGather(LoadShedder& shedder, Query& query,
-                                         GatherRequest& request) {
+std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& selector,
+                                         Query& query, const GatherRequest& request) {
   if (auto cause = shedder.CheckQuery(query)) return cause;
-  if (!shedder.HasThresholds()) return std::nullopt;
   const uint32_t shard_count = request.shards.size();
-  uint32_t spare_count = shard_count - CountRequiredReplies(request, shard_count);
-  for (ReplicaList& replicas : request.shards) {
-    std::optional<DemotionCause> cause;
-    ReplicaList usable_replicas;
-    for (const HostId host : replicas) {
-      cause = shedder.CheckHost(query, host);
-      if (!cause) usable_replicas.push_back(host);
-    }
-    if (!usable_replicas.empty()) {
-      replicas = std::move(usable_replicas);
-    } else if (spare_count-- == 0) {
-      return cause;
+  if (!query.host_thresholds.empty()) {
+    const ServiceKey service =
+        ComputeServiceKey(request.service_owner_uid.value_or(query.uid), request.service);
+    uint32_t spare_count = shard_count - CountRequiredReplies(request, shard_count);
+    for (const ReplicaList& replicas : request.shards) {
+      const auto is_overloaded = [&](HostId host) { return query.CheckHost(host).has_value(); };
+      const auto overloaded = std::ranges::find_if(replicas, is_overloaded);
+      const bool is_blocked =
+          overloaded != replicas.end() && std::ranges::all_of(replicas, [&](HostId host) {
+            return is_overloaded(host) || selector.IsOutlier(service, host);
+          });
+      if (is_blocked && spare_count-- == 0) return query.CheckHost(*overloaded);
     }
   }
   shedder.RecordFlows(query.uid, shard_count);
@@ -91,21 +90,23 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
   int probe_count = 0;
   std::vector<HostDelay> delays;
   delays.reserve(table.GetSize());
+  const Duration lead_delay = query.age + request.callback_delay;
   for (const Shard& shard : table.GetShards()) {
-    const HostId host = shard.state == ShardState::kHeld ? services.options.host : shard.host;
-    if (shard.state == ShardState::kFailed && has_failed &&
-        shard.response_delay > Scale(request.timeout, kLateErrorShare)) {
-      delays.push_back({host, kExpiredDelay});
-    } else if (shard.HasResult() || shard.receiver) {
-      const Duration delay =
-          query.age + shard.response_delay - shard.optional_wait + request.callback_delay;
-      delays.push_back({host, delay < request.timeout ? delay : kExpiredDelay,
-                        shard.handler_time - shard.optional_wait});
-    } else if (has_failed && age >= request.timeout) {
-      if (peers.IsResponsive(host, start_time)) delays.push_back({host, kExpiredDelay});
+    if (shard.HasResult() || shard.receiver) {
+      const Duration handler_time = shard.handler_time - shard.optional_wait;
+      const Duration delay = lead_delay + shard.lateness + handler_time;
+      const bool is_late_error = shard.state == ShardState::kFailed && has_failed &&
+                                 shard.lateness > Scale(request.timeout, kLateErrorShare);
+      delays.push_back({shard.host, std::min(delay, request.timeout),
+                        is_late_error || delay >= request.timeout, handler_time});
+    } else if (has_failed && age >= request.timeout && shard.state > ShardState::kUngranted) {
+      const Duration delay = lead_delay + services.now - shard.GetDueTime({});
+      if (peers.IsResponsive(shard.host, start_time))
+        delays.push_back(
+            {shard.host, std::clamp<Duration>(delay, 0s, request.timeout), /*has_expired=*/true});
       // A host whose calls all expire sends nothing, so only a Ping tells it from a dead one.
-      if (peers.GetLastDatagramTime(host) <= start_time && probe_count++ < kMaxProbeCount) {
-        peers.ProbePeer(host, request.timeout / 2);
+      if (peers.GetLastDatagramTime(shard.host) <= start_time && probe_count++ < kMaxProbeCount) {
+        peers.ProbePeer(shard.host, request.timeout / 2);
       }
     }
   }

@@ -8,10 +8,10 @@ namespace coflow {
 uint32_t CountRequiredReplies(const GatherRequest& request, uint32_t shard_count);
 Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey key);
 
-// Returns the cause if the gather is shed. Otherwise it removes the replicas that `query` must not
-// use from the shards that have another.
-std::optional<DemotionCause> CheckGather(LoadShedder& shedder, Query& query,
-                                         GatherRequest& request);
+// Returns the cause if the gather is shed: by its lead's threshold, or because more shards than it
+// can spare have no replica that is healthy and has the capacity for it.
+std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& selector,
+                                         Query& query, const GatherRequest& request);
 
 // Ends a gather that CheckGather has shed, without creating any state for it.
 void ReportShedGather(NodeServices& services, RequestHandle handle, const Query& query,

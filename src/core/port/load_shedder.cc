@@ -11,10 +11,32 @@ DemotionCause MakeCause(HostId host, PortSide side) {
   return {.host = host, .side = side, .bottleneck = Bottleneck::kUnplanned};
 }
 
+// Near their capacity, equal hosts have very unequal queues, but all of them have some. So the
+// faster half of the hosts bounds the delay that an overload of the whole service can explain. A
+// minority of slow hosts does not move it.
+Duration BoundCommonDelay(std::span<const HostDelay> delays) {
+  std::vector<HostDelay> sorted(delays.begin(), delays.end());
+  const auto median = sorted.begin() + (std::ssize(sorted) - 1) / 2;
+  std::ranges::nth_element(sorted, median, {}, &HostDelay::delay);
+  const Duration min_delay = std::ranges::min(delays, {}, &HostDelay::delay).delay;
+  return min_delay + Scale(median->delay - min_delay, kOverloadTuning.tail_factor);
+}
+
 }  // namespace
 
 uint32_t HashServiceName(uint32_t owner_uid, std::string_view name) {
   return (ComputeChecksum(std::as_bytes(std::span(name))) + 2 * owner_uid) | 1;
+}
+
+double Query::FindHostThreshold(HostId host) const {
+  const auto found = std::ranges::lower_bound(host_thresholds, host, {}, &HostThreshold::host);
+  return found != host_thresholds.end() && found->host == host ? found->threshold / kRankScale
+                                                               : kNoThreshold;
+}
+
+std::optional<DemotionCause> Query::CheckHost(HostId host) const {
+  if (rank.value / kRankScale <= FindHostThreshold(host)) return std::nullopt;
+  return MakeCause(host, PortSide::kEgress);
 }
 
 LeadLoad LoadShedder::MeasureLoad(uint32_t uid, const Service& service) const {
@@ -22,7 +44,8 @@ LeadLoad LoadShedder::MeasureLoad(uint32_t uid, const Service& service) const {
           .user_share = table_.GetShares().ComputeShare(uid),
           .running_count = static_cast<double>(service.token.use_count() - 1),
           .sampled_running_count = service.sampled_running_count,
-          .feedback_delay = services_.now - std::max(frame_time_, service.end_time)};
+          .feedback_delay = services_.now - std::max(frame_time_, service.end_time),
+          .baseline = service.controller.GetBaseline()};
 }
 
 const OverloadController* LoadShedder::FindSharedController(ServiceId id,
@@ -30,21 +53,34 @@ const OverloadController* LoadShedder::FindSharedController(ServiceId id,
   const Time now = services_.now;
   const OverloadController& own = service.controller;
   if (own.IsShedding(now) &&
-      now < own.GetUpdateTime() + Scale(own.GetTimeout(), kOverloadTuning.max_own_sample_age)) {
+      now < own.GetUpdateTime() + Scale(own.GetTimeUnit(), kOverloadTuning.max_own_sample_age)) {
     return nullptr;
   }
   const OverloadController* shared = table_.Find({id.first, id.second, HostRole::kLead});
   return shared != nullptr && shared->IsShedding(now) ? shared : nullptr;
 }
 
-double LoadShedder::ComputeLeadThreshold(ServiceId id, const Service& service,
-                                         const LeadLoad& load) const {
+const OverloadController& LoadShedder::GetLeadController(ServiceId id,
+                                                         const Service& service) const {
   const OverloadController* shared = FindSharedController(id, service);
   // A lead that starts the shared controller leaves its first state there, which sheds little.
   const bool is_following = shared != nullptr && service.is_following &&
                             (!service.controller.IsShedding(services_.now) ||
                              shared->GetUpdateTime() >= service.controller.GetUpdateTime());
-  return (is_following ? *shared : service.controller).ComputeThreshold(services_.now, load);
+  return is_following ? *shared : service.controller;
+}
+
+std::vector<HostThreshold> LoadShedder::ListHostThresholds(ServiceId id, Duration timeout,
+                                                           const LeadLoad& load) const {
+  std::vector<HostThreshold> thresholds;
+  table_.VisitHosts({id.first, id.second, HostRole::kParticipant},
+                    [&](HostId host, const OverloadController& controller) {
+                      const double threshold =
+                          controller.ComputeThreshold(services_.now, timeout, load);
+                      if (threshold != kNoThreshold)
+                        thresholds.push_back({host, static_cast<int32_t>(threshold * kRankScale)});
+                    });
+  return thresholds;
 }
 
 std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
@@ -62,9 +98,10 @@ std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
   if (query.service == kStoredService) CheckStall(id, service, query);
   if (query.age < Scale(query.timeout, kOverloadTuning.max_counted_age))
     query.token = service.token;
-  if (query.rank.value / kRankScale <= ComputeLeadThreshold(id, service, query.load)) {
-    return std::nullopt;
-  }
+  query.lead_threshold =
+      GetLeadController(id, service).ComputeThreshold(services_.now, query.timeout, query.load);
+  query.host_thresholds = ListHostThresholds(id, query.timeout, query.load);
+  if (query.rank.value / kRankScale <= query.lead_threshold) return std::nullopt;
   return MakeCause(services_.options.host, PortSide::kIngress);
 }
 
@@ -83,42 +120,33 @@ void LoadShedder::CheckStall(ServiceId id, Service& service, const Query& query)
   if (services_.options.is_shedding_enabled &&
       query.load.ComputeGrowth() > kOverloadTuning.stall_growth &&
       stall_time > service.controller.GetStandingDelay()) {
-    AddLeadSample(id, service, {stall_time, query.timeout, query.rank.upper_bound / kRankScale},
+    AddLeadSample(id, service,
+                  {.delay = stall_time,
+                   .timeout = query.timeout,
+                   .rank_bound = query.rank.upper_bound / kRankScale},
                   query.load);
   }
 }
 
-std::optional<DemotionCause> LoadShedder::CheckHost(const Query& query, HostId host) const {
-  const OverloadController* controller =
-      table_.Find({query.uid, query.service, HostRole::kParticipant, host});
-  if (controller == nullptr ||
-      query.rank.value / kRankScale <= controller->ComputeThreshold(services_.now, query.load)) {
-    return std::nullopt;
-  }
-  return MakeCause(host, PortSide::kEgress);
-}
-
 std::vector<HostThreshold> LoadShedder::ListStoredThresholds(uint32_t uid) const {
   const ServiceId id(uid, kStoredService);
-  const auto service = led_services_.find(id);
-  if (!HasThresholds() || service == led_services_.end()) return {};
-  const LeadLoad load = MeasureLoad(uid, service->second);
-  absl::btree_map<HostId, int32_t> thresholds;
-  const auto add_threshold = [&](HostId host, double value) {
-    if (std::isinf(value)) return;
-    const auto threshold = static_cast<int32_t>(value * kRankScale);
-    int32_t& lowest = thresholds.try_emplace(host, threshold).first->second;
-    lowest = std::min(lowest, threshold);
-  };
-  add_threshold(services_.options.host, ComputeLeadThreshold(id, service->second, load));
-  table_.VisitHosts({uid, kStoredService, HostRole::kParticipant},
-                    [&](HostId host, const OverloadController& controller) {
-                      add_threshold(host, controller.ComputeThreshold(services_.now, load));
-                    });
-  std::vector<HostThreshold> list;
-  list.reserve(thresholds.size());
-  for (const auto& [host, threshold] : thresholds) list.push_back({host, threshold});
-  return list;
+  const auto found = led_services_.find(id);
+  if (!HasThresholds() || found == led_services_.end()) return {};
+  const Service& service = found->second;
+  const LeadLoad load = MeasureLoad(uid, service);
+  const OverloadController& controller = GetLeadController(id, service);
+  // The clients apply these to any timeout.
+  const Duration timeout = controller.GetTimeUnit();
+  std::vector<HostThreshold> thresholds = ListHostThresholds(id, timeout, load);
+  const double lead_threshold = controller.ComputeThreshold(services_.now, timeout, load);
+  if (lead_threshold == kNoThreshold) return thresholds;
+  const HostThreshold own{services_.options.host,
+                          static_cast<int32_t>(lead_threshold * kRankScale)};
+  auto position = std::ranges::lower_bound(thresholds, own.host, {}, &HostThreshold::host);
+  if (position == thresholds.end() || position->host != own.host)
+    position = thresholds.insert(position, own);
+  position->threshold = std::min(position->threshold, own.threshold);
+  return thresholds;
 }
 
 void LoadShedder::AddLeadSample(ServiceId id, Service& service, const DelaySample& sample,
@@ -159,7 +187,7 @@ LoadShedder::Service* LoadShedder::EndQuery(const Query& query) {
   return &service;
 }
 
-void LoadShedder::RecordDelays(const Query& query, std::optional<Duration> lead_delay,
+void LoadShedder::RecordDelays(const Query& query, const std::optional<HostDelay>& lead_delay,
                                std::span<const HostDelay> delays) {
   Service* service = EndQuery(query);
   if (service == nullptr) return;
@@ -172,7 +200,7 @@ void LoadShedder::RecordDelays(const Query& query, std::optional<Duration> lead_
 void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDelay> delays) {
   const auto found = led_services_.find(ServiceId(query.uid, query.service));
   if (found == led_services_.end()) return;
-  auto& [last, previous] = found->second.host_delays;
+  auto& [last, previous] = found->second.slowest_delays;
   const HostDelay& slowest = *std::ranges::max_element(delays, {}, &HostDelay::delay);
   std::optional<HostDelay> second;
   for (const HostDelay& delay : delays) {
@@ -180,10 +208,13 @@ void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDel
     if (&delay != &slowest && is_other_host && (!second || delay.delay > second->delay))
       second = delay;
   }
-  if (last.host != slowest.host) previous = last;
+  if (last && last->host != slowest.host) previous = last;
   if (second || slowest.host == services_.options.host) previous = second.value_or(slowest);
   last = slowest;
-  RecordDelays(query, std::min(last.delay, previous.delay), delays);
+  HostDelay lead_delay = previous && previous->delay < slowest.delay ? *previous : slowest;
+  if (const Duration bound = BoundCommonDelay(delays); bound < lead_delay.delay)
+    lead_delay = {.delay = bound, .handler_time = std::min(lead_delay.handler_time, bound)};
+  RecordDelays(query, lead_delay, delays);
 }
 
 void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
@@ -194,54 +225,69 @@ void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
                             demoting_host != services_.options.host;
   service->same_host_demotion_count = is_same_host ? service->same_host_demotion_count + 1 : 0;
   if (service->demoted_share <= kOverloadTuning.max_demoted_share) return;
-  const HostDelay delay{demoting_host, kExpiredDelay};
-  AddSamples(query, *service,
-             service->HasOneDemotingHost() ? std::nullopt : std::optional(kExpiredDelay),
+  const HostDelay delay{demoting_host, query.timeout, /*has_expired=*/true};
+  AddSamples(query, *service, service->HasOneDemotingHost() ? std::nullopt : std::optional(delay),
              std::span(&delay, 1));
 }
 
 void LoadShedder::AddSamples(const Query& query, Service& service,
-                             std::optional<Duration> lead_delay,
+                             const std::optional<HostDelay>& lead_delay,
                              std::span<const HostDelay> delays) {
   const ServiceId id(query.uid, query.service);
   service.sampled_running_count += (query.load.running_count - service.sampled_running_count) /
-                                   kOverloadTuning.running_count_window;
+                                   kOverloadTuning.prior_running_count;
   LeadLoad load = MeasureLoad(query.uid, service);
   load.feedback_delay = query.load.feedback_delay;
-  load.running_count -=
-      query.token ? 1 : 0;  // The count at its start did not include `query` either.
-  DelaySample sample{.timeout = query.timeout, .rank_bound = query.rank.upper_bound / kRankScale};
-  if (!delays.empty())
-    sample.handler_time = std::ranges::max(delays, {}, &HostDelay::handler_time).handler_time;
+  // The count at its start did not include `query` either.
+  load.running_count -= query.token ? 1 : 0;
+  DelaySample sample{.timeout = query.timeout,
+                     .rank_bound = query.rank.upper_bound / kRankScale,
+                     .threshold = query.lead_threshold};
   if (lead_delay) {
     // Many demotions count as a delay, so the threshold settles where the plans demote fewer.
     const double limit = kOverloadTuning.max_demoted_share;
     const double demoted_share = service.HasOneDemotingHost() ? 0 : service.demoted_share;
-    sample.delay = std::max(
-        *lead_delay, Scale(service.controller.GetTimeout(), (demoted_share - limit) / (1 - limit)));
+    sample.delay = std::max(lead_delay->delay, Scale(service.controller.GetTimeout(),
+                                                     (demoted_share - limit) / (1 - limit)));
+    sample.has_expired = lead_delay->has_expired;
+    sample.handler_time = lead_delay->handler_time;
     AddLeadSample(id, service, sample, load);
   }
+  AddHostSamples(query, service, sample, load, delays);
+}
 
-  // Without a second host to compare, a busy lead's own queue would make each host look late.
-  const auto slowest = std::ranges::max_element(delays, {}, &HostDelay::delay);
-  if (delays.size() == 1 && service.controller.HasQueue() &&
-      std::max(load.running_count, load.sampled_running_count) >=
-          kOverloadTuning.busy_running_count) {
+// If every host of the query is late, as are this lead's other queries, the cause may be the lead,
+// so no host answers for it. Each query makes at most one more host a suspect.
+void LoadShedder::AddHostSamples(const Query& query, const Service& service, DelaySample sample,
+                                 const LeadLoad& load, std::span<const HostDelay> delays) {
+  Duration max_delay = Scale(query.timeout, kOverloadTuning.start_queueing);
+  if (service.controller.HasQueue() && std::ranges::all_of(delays, [&](const HostDelay& delay) {
+        return delay.delay > max_delay;
+      })) {
     return;
   }
-  for (const HostDelay& delay : delays) {
-    const ThresholdScope scope{query.uid, query.service, HostRole::kParticipant, delay.host};
-    const OverloadController* known = table_.Find(scope);
-    const bool is_suspect = &delay == &*slowest && delay.host != services_.options.host &&
-                            delay.delay > Scale(query.timeout, kOverloadTuning.start_queueing);
-    if (known == nullptr && !is_suspect) continue;
-    OverloadController controller =
-        known != nullptr ? *known
-                         : OverloadController::CopyBaseline(service.controller, services_.now);
+  const auto get_scope = [&](const HostDelay& delay) {
+    return ThresholdScope{query.uid, query.service, HostRole::kParticipant, delay.host};
+  };
+  const auto add_sample = [&](OverloadController controller, const HostDelay& delay) {
     sample.delay = delay.delay;
+    sample.has_expired = delay.has_expired;
+    sample.handler_time = delay.handler_time;
+    sample.threshold = query.FindHostThreshold(delay.host);
     controller.AddSample(services_.now, sample, load);
-    table_.Publish(scope, controller);
+    table_.Publish(get_scope(delay), controller);
+  };
+  const HostDelay* suspect = nullptr;
+  for (const HostDelay& delay : delays) {
+    if (const OverloadController* known = table_.Find(get_scope(delay))) {
+      add_sample(*known, delay);
+    } else if (delay.delay > max_delay && delay.host != services_.options.host) {
+      suspect = &delay;
+      max_delay = delay.delay;
+    }
   }
+  if (suspect != nullptr)
+    add_sample(OverloadController::CopyBaseline(service.controller, services_.now), *suspect);
 }
 
 }  // namespace coflow

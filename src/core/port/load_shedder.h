@@ -5,10 +5,10 @@
 // queues. An OverloadController turns the delays into a threshold, and the lead sheds the queries
 // whose SheddingRank exceeds it. All hosts compute the same rank, so they shed the same queries.
 //
-// A controller applies to one user and one service. If many hosts of a query are late, the cause is
-// the lead or the whole cluster, and the lead's controller reacts. Leads with few queries also
-// share one. A late host gets its own, which affects only the queries that need that host. See
-// journal/shedding.md.
+// A controller applies to one user and one service. The lead's controller gets only a delay that
+// most hosts of a query show, so it reacts if the lead or the whole service is late. Leads with few
+// queries also share one. A host that is later than that gets its own controller, which affects
+// only the queries that have no way around that host. See journal/admission.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,23 +22,32 @@ namespace coflow {
 uint32_t HashServiceName(uint32_t owner_uid, std::string_view name);
 
 struct Query {
+  // Returns kNoThreshold if `host` had none when the query started.
+  [[nodiscard]] double FindHostThreshold(HostId host) const;
+  // Returns the cause if `host` has no capacity for this query.
+  [[nodiscard]] std::optional<DemotionCause> CheckHost(HostId host) const;
+
   uint32_t uid = 0;
   uint32_t service = kStoredService;
   SheddingRank rank;
   Duration timeout{};
   Duration age{};  // When its lead got it.
 
-  // CheckQuery sets these two. The shedder counts the copies of the token as running queries.
+  // CheckQuery sets these four. The shedder counts the copies of the token as running queries.
   std::shared_ptr<const void> token;
   LeadLoad load;
-  std::shared_ptr<const void> planned_token;  // See RecordPlanned.
+  double lead_threshold = kNoThreshold;
+  std::vector<HostThreshold> host_thresholds;  // Sorted by host.
+  std::shared_ptr<const void> planned_token;   // See RecordPlanned.
 };
 
-// How long a query waited for one host, less any wait that a plan chose; or kExpiredDelay.
+// How long a query waited for one host, less any wait that a plan chose.
 struct HostDelay {
   HostId host = kUnknownHost;
   Duration delay{};
-  Duration handler_time{};  // See DelaySample.
+  // See DelaySample for these two.
+  bool has_expired = false;
+  Duration handler_time{};
 };
 
 class LoadShedder {
@@ -51,12 +60,9 @@ class LoadShedder {
   // Call when a plan has decided on a stored coflow. Until then it may be waiting for its jobs to
   // send, so it shows no stall.
   void RecordPlanned(Query& query);
-  // Returns the cause if `query` must not use `host`.
-  [[nodiscard]] std::optional<DemotionCause> CheckHost(const Query& query, HostId host) const;
   // The thresholds that a stored coflow of `uid` must pass now, sorted by host. This host's entry
   // includes its threshold as a lead.
   [[nodiscard]] std::vector<HostThreshold> ListStoredThresholds(uint32_t uid) const;
-  // If this is false, CheckHost finds nothing.
   [[nodiscard]] bool HasThresholds() const { return !table_.IsEmpty(); }
 
   // Call when this host starts flows of a query, in any role.
@@ -65,9 +71,9 @@ class LoadShedder {
   }
   // The lead calls this when a query that it has not shed ends. `lead_delay` is a delay that no
   // single host caused, if one is known. `delays` leaves out silent hosts.
-  void RecordDelays(const Query& query, std::optional<Duration> lead_delay,
+  void RecordDelays(const Query& query, const std::optional<HostDelay>& lead_delay,
                     std::span<const HostDelay> delays);
-  // The same for a gather, whose lead's delay is that of the second slowest host.
+  // The same for a gather, whose lead's delay follows from `delays`.
   void RecordGatherDelays(const Query& query, std::span<const HostDelay> delays);
 
   // Or this, if a plan demoted it and it missed.
@@ -99,7 +105,7 @@ class LoadShedder {
     HostId demoting_host = kUnknownHost;  // Of the last such query.
     uint64_t same_host_demotion_count = 0;
     // The latest samples of two different hosts, newest first.
-    std::array<HostDelay, 2> host_delays{{{.delay = kExpiredDelay}, {.delay = kExpiredDelay}}};
+    std::array<std::optional<HostDelay>, 2> slowest_delays;
     Time query_time;
     Time end_time;              // Of the last query that ended.
     Time idle_time;             // When a query last found no planned one running.
@@ -110,12 +116,17 @@ class LoadShedder {
   // The controller that all leads share, if it sheds and `service` lacks samples for its own.
   [[nodiscard]] const OverloadController* FindSharedController(ServiceId id,
                                                                const Service& service) const;
-  [[nodiscard]] double ComputeLeadThreshold(ServiceId id, const Service& service,
-                                            const LeadLoad& load) const;
+  // The lead's own controller, or the shared one if it follows that.
+  [[nodiscard]] const OverloadController& GetLeadController(ServiceId id,
+                                                            const Service& service) const;
+  [[nodiscard]] std::vector<HostThreshold> ListHostThresholds(ServiceId id, Duration timeout,
+                                                              const LeadLoad& load) const;
   // Returns null if `query`, which has ended, gives no sample.
   Service* EndQuery(const Query& query);
-  void AddSamples(const Query& query, Service& service, std::optional<Duration> lead_delay,
+  void AddSamples(const Query& query, Service& service, const std::optional<HostDelay>& lead_delay,
                   std::span<const HostDelay> delays);
+  void AddHostSamples(const Query& query, const Service& service, DelaySample sample,
+                      const LeadLoad& load, std::span<const HostDelay> delays);
   void CheckStall(ServiceId id, Service& service, const Query& query);
   void AddLeadSample(ServiceId id, Service& service, const DelaySample& sample,
                      const LeadLoad& load);

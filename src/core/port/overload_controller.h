@@ -5,22 +5,29 @@
 // would not help those. The controller holds the standing delay a little above a baseline, which
 // stands for round trips, handlers and syncs. So it sheds only while the bottleneck is never idle.
 //
+// An expired query shows only that its delay exceeds its own timeout. It can raise the standing
+// delay to that value, and never lowers it.
+//
 // Each update is weighted by the time since the previous one. Any lead that has a sample can
-// therefore continue from the state that another lead has published. See journal/shedding.md.
+// therefore continue from the state that another lead has published. See journal/admission.md.
 #pragma once
+
+#include <limits>
 
 #include "core/services.h"
 #include "wire/port_frames.h"
 
 namespace coflow {
 
-inline constexpr Duration kExpiredDelay = Duration::max();
+inline constexpr double kNoThreshold = std::numeric_limits<double>::infinity();
 
 struct DelaySample {
-  Duration delay{};  // Or kExpiredDelay.
+  Duration delay{};
+  bool has_expired = false;  // `delay` is then only a lower bound.
   Duration timeout{};
-  double rank_bound = 0;    // The query's SheddingRank::upper_bound, as a plain logarithm.
-  Duration handler_time{};  // A part of `delay` in which the query waited in no queue.
+  double rank_bound = 0;            // The query's SheddingRank::upper_bound, as a plain logarithm.
+  double threshold = kNoThreshold;  // The one that the query passed.
+  Duration handler_time{};          // A part of `delay` in which the query waited in no queue.
 };
 
 // What a lead knows about its own queries of the service.
@@ -34,6 +41,7 @@ struct LeadLoad {
   double sampled_running_count = 0;  // When the queries of the latest samples started.
   // The age of the newest sample or threshold that the lead had when it started the query.
   Duration feedback_delay{};
+  Duration baseline{};  // Of the lead's own controller.
 };
 
 class OverloadController {
@@ -47,8 +55,8 @@ class OverloadController {
   void SetState(const ControllerState& state, Time update_time);
   [[nodiscard]] ControllerState GetState() const;
 
-  // Infinite unless the controller sheds.
-  [[nodiscard]] double ComputeThreshold(Time now, const LeadLoad& load) const;
+  // For a query with `timeout`. Returns kNoThreshold if it need not be shed at any rank.
+  [[nodiscard]] double ComputeThreshold(Time now, Duration timeout, const LeadLoad& load) const;
   // True if a query with `delay` has waited in a queue like the one that the controller keeps.
   [[nodiscard]] bool IsQueued(Duration delay) const;
   // The standing delay exceeds the target.
@@ -57,29 +65,27 @@ class OverloadController {
   // It sheds, or a few more slow samples would make it shed.
   [[nodiscard]] bool IsActive(Time now) const;
   [[nodiscard]] Time GetUpdateTime() const { return update_time_; }
-  [[nodiscard]] Duration GetStandingDelay() const { return Scale(timeout_, standing_delay_); }
+  [[nodiscard]] Duration GetStandingDelay() const { return standing_delay_; }
+  [[nodiscard]] Duration GetBaseline() const { return baseline_; }
   [[nodiscard]] Duration GetTimeout() const { return timeout_; }
+  // The unit of the plain times in OverloadTuning.
+  [[nodiscard]] Duration GetTimeUnit() const;
 
  private:
   [[nodiscard]] bool IsStale(Time now) const;
-  [[nodiscard]] double ConvertToShare(Duration delay) const {
-    return std::clamp(1.0 * delay / timeout_, 0.0, 1.0);
-  }
-  [[nodiscard]] double ComputeQueueing(double delay) const {
-    return std::max(delay - baseline_, 0.0) / (1 - baseline_);
-  }
-  // Of a query that starts now.
-  [[nodiscard]] double PredictQueueing(const LeadLoad& load) const {
-    return ComputeQueueing(standing_delay_) * load.ComputeGrowth();
-  }
+  [[nodiscard]] double ComputeQueueing(Duration delay) const;
   [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
-  void MoveThreshold(double elapsed, double min_threshold, const LeadLoad& load);
+  void Initialize(Time now, const DelaySample& sample);
+  // In these two, `elapsed` is in time units.
+  void UpdateBaseline(double elapsed, const DelaySample& sample);
+  void MoveThreshold(double elapsed, const DelaySample& sample, const LeadLoad& load);
 
   Time update_time_ = Time::min();
-  std::optional<double> threshold_;  // The integral term.
-  Duration timeout_{};               // A moving average, and the unit of the next two.
-  double standing_delay_ = 0;
-  double baseline_ = 0;
+  std::optional<double> threshold_;  // The integral term. Present while it sheds.
+  Duration timeout_{};               // A moving average.
+  Duration standing_delay_{};
+  Duration peak_delay_{};  // The highest standing delay since the shedding started.
+  Duration baseline_{};
   double expired_share_ = 0;
 };
 

@@ -1,4 +1,4 @@
-// The tuning constants of the overload controller; see journal/shedding.md.
+// The tuning constants of the overload controller; see journal/admission.md.
 //
 // Plain times are in units of the queries' mean timeout. *Queueing* is the delay above the
 // baseline, as a share of the time that the baseline leaves. Ranks are natural logarithms.
@@ -15,9 +15,10 @@ struct OverloadTuning {
   // The largest weight of one sample in a moving average.
   double max_sample_weight = 0.2;
 
-  // The standing delay rises at most this fast, and by at most this much for one sample.
-  double max_delay_slope = 2;
-  double max_delay_step = 0.2;
+  // The slowest of many equally loaded hosts waits at most this many times as long as the median.
+  double tail_factor = 3;
+  // The standing delay rises no faster than time, and by at most this much for one sample.
+  double max_delay_step = 0.5;
   // The first query to end is the fastest of many, or it may already have waited in a queue.
   double initial_baseline_factor = 3;
   double max_initial_baseline = 0.3;
@@ -34,10 +35,9 @@ struct OverloadTuning {
   double expiry_window = 1;
   // ...or if a busy lead, which runs this many queries, predicts this queueing for the next one.
   double busy_running_count = 16;
-  double surge_queueing = 1.3;
+  double surge_queueing = 2;
   // Added to both counts of running queries whose ratio makes that prediction, since few are noisy.
   double prior_running_count = 4;
-  double running_count_window = 4;  // In queries.
   // A query that has waited for longer at its lead, as in a pause, does not count as running.
   double max_counted_age = 0.25;
   // Stored coflows are stalled if their running count has grown by this factor and none has ended.
@@ -48,19 +48,17 @@ struct OverloadTuning {
   double demoted_time_window = 4;
 
   // The queueing that the user with the largest share is held to, and one with no share.
-  double target_queueing = 0.15;
+  double target_queueing = 0.1;
   double light_user_target_queueing = 0.6;
-  // The gains of a lead with no running query, and with many. Only many show the queue without a
-  // lag, which a high gain needs. The first two halve at this lag, which counts up to the maximum.
+  // The gain of a lead with no running query, and with many. Only many show the queue without a
+  // lag, which a high gain needs. Without them, the gains halve at this lag, up to the maximum.
   double min_proportional_gain = 1.5;
-  double min_integral_gain = 0.35;
   double max_proportional_gain = 8;
-  double max_integral_gain = 0.5;
+  double integral_gain = 0.5;
   double half_gain_lag = 0.5;
   double max_lag = 6;
   // The integral term's error is the logarithm of the target over the queueing, up to this value.
   double max_error = 1.6;
-  double max_integration_time = 1.5;
   // Each term lowers the threshold by at most this, which admits 1% of the queries. The threshold
   // ends this far above their ranks.
   double max_depth = 4.6;
@@ -69,8 +67,6 @@ struct OverloadTuning {
   double lifetime = 3;
   Duration min_lifetime = 600ms;
 
-  // A host's controller is kept above this queueing.
-  double min_active_queueing = 0.05;
   // A lead whose last sample is older than this uses the controller that all leads share.
   double max_own_sample_age = 0.5;
   // The highest recent rank falls by 1 in this time.

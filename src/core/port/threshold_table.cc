@@ -59,7 +59,7 @@ void ThresholdTable::Publish(const ThresholdScope& scope, const OverloadControll
   // evidence of all leads.
   if (scope.role == HostRole::kParticipant && !controller.IsShedding(services_.now) &&
       services_.now >= entry->next_report_time) {
-    entry->next_report_time = services_.now + controller.GetTimeout() / kReportsPerTimeout;
+    entry->next_report_time = services_.now + controller.GetTimeUnit() / kReportsPerTimeout;
     transmitter_.Post(scope.host, MakeFrame(scope, *entry));
   }
 }

@@ -121,7 +121,7 @@ void RecordCompleteQuery(LoadShedder& shedder, const Query& query, const CoflowS
                          const FlowList& list, Duration delay) {
   std::vector<HostDelay> delays;
   for (const HostId host : ListCheckedHosts(shedder, spec, list)) delays.push_back({host, delay});
-  shedder.RecordDelays(query, delay, delays);
+  shedder.RecordDelays(query, HostDelay{.delay = delay}, delays);
 }
 
 void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const Query& query, Time start_time,
@@ -133,15 +133,15 @@ void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const Query& query, T
   for (const SlowFlow& flow : record.slow_flows) {
     const bool is_fan_in = flow.receiver == lead && flow.sender != kUnknownHost;
     const HostId host = is_fan_in ? flow.sender : flow.receiver;
-    if (peers.IsResponsive(host, start_time)) delays.push_back({host, kExpiredDelay});
+    if (peers.IsResponsive(host, start_time))
+      delays.push_back({host, query.timeout, /*has_expired=*/true});
   }
-  // With no flow absent, the coflow waited for a sync or for its commit. One among many absent is
-  // its
-  // own host's fault.
+  // With no flow absent, the coflow waited for a sync or for its commit. As in a gather, the lead
+  // answers for its median flow.
   const bool is_general = record.slow_flows.empty() ||
-                          (!delays.empty() && record.flow_count - record.delivered_flow_count >=
-                                                  std::min(record.flow_count, 2U));
-  shedder.RecordDelays(query, is_general ? std::optional(kExpiredDelay) : std::nullopt, delays);
+                          (!delays.empty() && 2 * record.delivered_flow_count < record.flow_count);
+  const HostDelay lead_delay{.delay = query.timeout, .has_expired = true};
+  shedder.RecordDelays(query, is_general ? std::optional(lead_delay) : std::nullopt, delays);
 }
 
 }  // namespace coflow
