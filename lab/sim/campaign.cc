@@ -126,12 +126,9 @@ class SeedRun final : private EventSink {
 
   CheckOptions MakeCheckOptions() {
     std::vector<CoflowIndex> required_coflows = scripted_job_.ListRequiredCoflows();
-    // A host names its remedy only some time after it has begun to need it.
     std::erase_if(required_coflows, [this](CoflowIndex index) {
       const TraceCoflow& coflow = checked_trace_.coflows[index];
-      return recovery_operator_.HasIntervened(
-          Time(coflow.start),
-          Time(coflow.GetDeadline()) + 2 * scenario_.cluster.node.outcome_timeout);
+      return recovery_operator_.HasIntervened(Time(coflow.start), Time(coflow.GetDeadline()));
     });
     std::ranges::copy(gather_job_.ListRequiredCoflows(), std::back_inserter(required_coflows));
     const auto find_failure_cause = [this](const FailedRead& read, FlowId flow_id,
@@ -366,7 +363,7 @@ class SeedRun final : private EventSink {
   Ledger ledger_;
   SimulatedFaultInjector injector_;
   MembershipOperator membership_operator_;
-  DiskHistory disks_{cluster_};
+  DiskHistory disks_{cluster_, [this](std::string_view text) { Log(text); }};
   RecoveryOperator recovery_operator_;
   absl::flat_hash_map<CoflowIndex, CoflowKey> keys_;
   uint64_t orphan_count_ = 0;

@@ -8,7 +8,8 @@
 
 namespace coflow {
 
-DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk) {
+DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk,
+                              const std::optional<absl::btree_set<Group>>& live_groups) {
   const auto file_system = std::make_shared<MemoryFileSystem>();
   file_system->Restore(disk);
   EventQueue queue;
@@ -28,6 +29,11 @@ DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& dis
     if (fact && fact->is_sealed && !fact->is_released) contents.sealed_keys.insert(record.id.key);
   };
   store->Replay([&](Group group, Bytes bytes, const PayloadRef& payload) {
+    if (live_groups && !live_groups->contains(group) &&
+        (group == MakeGroup(group.key, GroupKind::kCopy) ||
+         group == MakeGroup(group.key, GroupKind::kInbound))) {
+      return;
+    }
     Decoder decoder(bytes);
     DecodeTagged<Record>(decoder, [&]<typename Type>(const Type& record) {
       if constexpr (std::is_same_v<Type, FactRecord>) {

@@ -1,6 +1,8 @@
 // What a snapshot of a simulated disk holds, read without any node's help.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <set>
 
 #include "store/memory_file_system.h"
@@ -15,6 +17,8 @@ struct DiskContents {
   std::set<HostId> set_owners;      // The hosts whose witness set the disk stores.
 };
 
-DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk);
+// With `live_groups`, it omits the flows of every other group.
+DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk,
+                              const std::optional<absl::btree_set<Group>>& live_groups);
 
 }  // namespace coflow

@@ -1,5 +1,7 @@
 #include "sim/disk_history.h"
 
+#include <fmt/format.h>
+
 namespace coflow {
 namespace {
 
@@ -13,11 +15,12 @@ constexpr Duration kRediscoveryTime = 5s;
 }  // namespace
 
 const DiskContents& DiskHistory::Disk::GetContents() {
-  if (!contents) contents = ReadDiskContents(host, snapshot);
+  if (!contents) contents = ReadDiskContents(host, snapshot, live_groups);
   return *contents;
 }
 
-DiskHistory::DiskHistory(SimulatedCluster& cluster) : cluster_(cluster) {
+DiskHistory::DiskHistory(SimulatedCluster& cluster, std::function<void(std::string_view)> log)
+    : cluster_(cluster), log_(std::move(log)) {
   for (size_t host = 0; host < cluster.GetOptions().host_count; ++host)
     cluster.GetHost(host).SetDiskObserver(this);
 }
@@ -25,8 +28,15 @@ DiskHistory::DiskHistory(SimulatedCluster& cluster) : cluster_(cluster) {
 DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
   Checkpoint& checkpoint = checkpoints_.emplace_back(Checkpoint{cluster_.GetTime()});
   for (size_t index = 0; index < cluster_.GetOptions().host_count; ++index) {
-    const auto host = static_cast<HostId>(index);
-    checkpoint.disks.push_back({host, cluster_.GetHost(host).GetFileSystem().TakeSnapshot()});
+    SimulatedHost& host = cluster_.GetHost(index);
+    Disk& disk = checkpoint.disks.emplace_back(
+        Disk{static_cast<HostId>(index), host.GetFileSystem().TakeSnapshot()});
+    if (DiskStore* store = host.GetDiskStore()) {
+      store->Replay([&groups = disk.live_groups.emplace()](Group group, Bytes /*record*/,
+                                                           const PayloadRef& /*payload*/) {
+        groups.insert(group);
+      });
+    }
   }
   return checkpoint;
 }
@@ -44,9 +54,14 @@ void DiskHistory::HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_di
   if (HasDiskFault()) AddCheckpoint().damaged_disk = Disk{host, std::move(old_disk)};
 }
 
-size_t DiskHistory::RecordRecovery(HostId host) {
-  recoveries_.push_back({cluster_.GetTime(), host});
+size_t DiskHistory::StartRecovery(HostId host, Time stall_time) {
+  recoveries_.push_back({host, stall_time, cluster_.GetTime()});
   return recoveries_.size() - 1;
+}
+
+void DiskHistory::FinishRecovery(size_t index, bool has_kept_facts) {
+  recoveries_[index].end_time = cluster_.GetTime();
+  recoveries_[index].has_kept_facts = has_kept_facts;
 }
 
 void DiskHistory::RecordFailedRead() {
@@ -104,40 +119,68 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
     if (read.time < destroyed_until) return ReadFailureCause::kDestroyed;
     is_stored |= presence.is_after_fault;
   }
-  return is_stored ? std::nullopt : std::optional(ReadFailureCause::kErased);
+  if (is_stored) return std::nullopt;
+  for (const CopyId& attempt : attempts) LogHolders(attempt, checkpoints);
+  return ReadFailureCause::kErased;
+}
+
+void DiskHistory::LogHolders(const CopyId& attempt, std::span<Checkpoint> checkpoints) const {
+  if (!log_) return;
+  std::string text = fmt::format("hosts with flow {} of key {:x}:", attempt.flow_id, attempt.key);
+  for (Checkpoint& checkpoint : checkpoints) {
+    std::vector<HostId> hosts;
+    for (Disk& disk : checkpoint.disks) {
+      if (disk.GetContents().flows.contains(attempt)) hosts.push_back(disk.host);
+    }
+    text += fmt::format(" [{}] at {:.3f} s;", fmt::join(hosts, ", "),
+                        ToSeconds(checkpoint.time.time_since_epoch()));
+  }
+  log_(text);
+}
+
+// A command whose daemon has died has no end time.
+bool DiskHistory::AwaitsRecovery(HostId host, Time time) const {
+  const Duration timeout = cluster_.GetOptions().node.host_loss_timeout;
+  return std::ranges::any_of(recoveries_, [&](const Recovery& recovery) {
+    return recovery.host == host && recovery.stall_time <= time &&
+           time <= std::min(recovery.end_time, recovery.start_time + timeout);
+  });
 }
 
 bool DiskHistory::HasRecovered(HostId host, Time start_time, Time end_time) const {
   return std::ranges::any_of(recoveries_, [&](const Recovery& recovery) {
-    return recovery.host == host && start_time <= recovery.time && recovery.time <= end_time;
+    return recovery.host == host && !recovery.has_kept_facts && start_time <= recovery.start_time &&
+           recovery.start_time <= end_time;
   });
 }
 
 // A host starts a new history by the operator's command, or by itself once no disk has its set.
 bool DiskHistory::HasLostHistory(HostId host, const FailedFlowRead& read) {
-  const Time last_time = read.error == ErrorCode::kUnavailable ? kNever : read.time;
   const auto destroys_last_set = [&](Checkpoint& checkpoint) {
     const Presence presence = FindOnDisks(
         checkpoint, [&](const DiskContents& disk) { return disk.set_owners.contains(host); });
     return presence.is_before_fault && !presence.is_after_fault;
   };
-  return HasRecovered(host, read.coflow_start_time, last_time) ||
+  return HasRecovered(host, read.coflow_start_time, read.time) ||
          std::ranges::any_of(ListCheckpoints(read.coflow_start_time, read.time), destroys_last_set);
 }
 
 ReadFailureCause DiskHistory::FindCause(const FailedFlowRead& read) {
   const std::optional<ReadFailureCause> loss = FindLossOfBytes(read);
   if (loss == ReadFailureCause::kErased) return *loss;
+  if (read.error == ErrorCode::kUnavailable && AwaitsRecovery(read.receiver, read.time))
+    return ReadFailureCause::kLostHistory;
   if (HasLostHistory(read.receiver, read)) {
     // With allow_unknown_status, the receiver must return whatever its manifest names.
     const std::span<Checkpoint> checkpoints = ListCheckpoints(Time(), read.time);
-    if (loss || !read.allows_unknown_status || read.error == ErrorCode::kUnavailable ||
+    if (loss || !read.allows_unknown_status ||
         (!checkpoints.empty() &&
          !checkpoints.back().disks[read.receiver].GetContents().sealed_keys.contains(read.key)))
       return ReadFailureCause::kLostHistory;
   }
   const bool lacks_status = read.error == ErrorCode::kOutcomeUnknown && !read.allows_unknown_status;
-  if (lacks_status && HasLostHistory(read.lead, read)) return ReadFailureCause::kLostHistory;
+  if (lacks_status && (AwaitsRecovery(read.lead, read.time) || HasLostHistory(read.lead, read)))
+    return ReadFailureCause::kLostHistory;
   return loss.value_or(ReadFailureCause::kNone);
 }
 

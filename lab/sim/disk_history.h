@@ -22,13 +22,15 @@ class DiskHistory final : private DiskObserver {
     bool allows_unknown_status = false;
   };
 
-  explicit DiskHistory(SimulatedCluster& cluster);
+  // `log` gets the disks that had a flow, when FindCause finds it erased.
+  explicit DiskHistory(SimulatedCluster& cluster,
+                       std::function<void(std::string_view)> log = nullptr);
 
   void RecordFailedRead();
-  // The operator has asked `host` to start a history, which may lack earlier facts. Returns the
-  // index for CancelRecovery, which says that it has kept them after all.
-  size_t RecordRecovery(HostId host);
-  void CancelRecovery(size_t index) { recoveries_[index].host = kUnknownHost; }
+  // The operator has asked `host`, which has lacked a quorum since `stall_time`, to start a
+  // history. Returns the index for FinishRecovery.
+  size_t StartRecovery(HostId host, Time stall_time);
+  void FinishRecovery(size_t index, bool has_kept_facts);
 
   // Call these two after the run, since a later recovery explains an earlier `unavailable`.
   [[nodiscard]] ReadFailureCause FindCause(const FailedFlowRead& read);
@@ -44,6 +46,8 @@ class DiskHistory final : private DiskObserver {
   struct Disk {
     HostId host = 0;
     MemoryFileSystem::Snapshot snapshot;
+    // Of a running daemon. Any other group is erased, although the disk may not show that yet.
+    std::optional<absl::btree_set<Group>> live_groups;
     std::optional<DiskContents> contents;  // Read on demand.
 
     const DiskContents& GetContents();
@@ -55,8 +59,11 @@ class DiskHistory final : private DiskObserver {
     bool is_undeclared_rollback = false;
   };
   struct Recovery {
-    Time time;
     HostId host = 0;
+    Time stall_time;
+    Time start_time;
+    Time end_time = kNever;
+    bool has_kept_facts = false;
   };
   using DiskPredicate = std::function<bool(const DiskContents&)>;
   struct Presence {
@@ -71,9 +78,12 @@ class DiskHistory final : private DiskObserver {
   [[nodiscard]] std::span<Checkpoint> ListCheckpoints(Time start_time, Time end_time);
   static Presence FindOnDisks(Checkpoint& checkpoint, const DiskPredicate& predicate);
   [[nodiscard]] std::optional<ReadFailureCause> FindLossOfBytes(const FailedFlowRead& read);
+  void LogHolders(const CopyId& attempt, std::span<Checkpoint> checkpoints) const;
+  [[nodiscard]] bool AwaitsRecovery(HostId host, Time time) const;
   [[nodiscard]] bool HasLostHistory(HostId host, const FailedFlowRead& read);
 
   SimulatedCluster& cluster_;
+  std::function<void(std::string_view)> log_;
   std::vector<Checkpoint> checkpoints_;
   std::vector<Recovery> recoveries_;
   std::multiset<HostId> replaced_disks_;  // Once for each fault.

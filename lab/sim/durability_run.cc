@@ -362,7 +362,7 @@ class DurabilityRun {
   Sampler sampler_;
   Sampler variant_sampler_;  // Chooses how a step is carried out.
   SimulatedCluster cluster_;
-  DiskHistory disks_{cluster_};
+  DiskHistory disks_{cluster_, [this](std::string_view text) { Log(text); }};
   AcknowledgementChecker checker_;
   RecoveryOperator operator_;
   Time heal_time_ = kNever;  // kNever during faults.

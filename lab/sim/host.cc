@@ -330,9 +330,7 @@ NodeMetrics SimulatedHost::GetMetrics() const {
   return metrics;
 }
 
-const DiskStore* SimulatedHost::GetDiskStore() const {
-  return dynamic_cast<const DiskStore*>(store_.get());
-}
+DiskStore* SimulatedHost::GetDiskStore() const { return dynamic_cast<DiskStore*>(store_.get()); }
 
 void SimulatedHost::SkipStolenPeriod() {
   const int64_t period = queue_.GetTime().time_since_epoch() / options_.steal_period;

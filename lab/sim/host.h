@@ -110,7 +110,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   // As of the last Start; 0 without a store.
   [[nodiscard]] DirectoryId GetDirectoryId() const { return directory_id_; }
   // Null unless the daemon runs with StoreKind::kDisk.
-  [[nodiscard]] const DiskStore* GetDiskStore() const;
+  [[nodiscard]] DiskStore* GetDiskStore() const;
   DiskModel& GetDisk() { return disk_; }
 
   // The host's monotonic clock.

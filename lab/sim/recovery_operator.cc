@@ -47,6 +47,10 @@ void RecoveryOperator::PollHosts() {
     HostState& state = hosts_[id];
     const HistoryStatus status =
         host.IsRunning() && !host.IsPaused() ? host.GetNode().GetHistoryStatus() : HistoryStatus{};
+    // A host names no remedy during the first outcome_timeout of its stall.
+    if (host.IsRunning() && status.state == HistoryState::kReady) {
+      state.stall_time = now - cluster_.GetOptions().node.outcome_timeout;
+    }
     state.error_time = NeedsOperator(status.state) ? std::min(state.error_time, now) : kNever;
     if (state.error_time == kNever || now < state.next_remedy_time) continue;
     if (options_.is_early ? sampler_.DrawUniform() < kEarlyRemedyShare
@@ -61,7 +65,7 @@ void RecoveryOperator::ApplyRemedy(HostId id, const HistoryStatus& status) {
   const Time now = cluster_.GetTime();
   hosts_[id].next_remedy_time = now + kRemedyInterval;
   remedies_.push_back(
-      {id, hosts_[id].error_time, now, fmt::format("host {}: {}", id, status.message)});
+      {id, hosts_[id].stall_time, now, fmt::format("host {}: {}", id, status.message)});
   options_.log("operator reads " + remedies_.back().description);
   if (status.state == HistoryState::kFenced) return RestartHost(id);
   status.state == HistoryState::kNeedsInit ? InitializeHost(id) : RecoverHost(id);
@@ -70,19 +74,19 @@ void RecoveryOperator::ApplyRemedy(HostId id, const HistoryStatus& status) {
 
 // A command can take effect although its daemon dies before the result.
 void RecoveryOperator::InitializeHost(HostId id) {
-  const size_t index = disks_.RecordRecovery(id);
+  const size_t index = disks_.StartRecovery(id, hosts_[id].stall_time);
   SimulatedHost& host = cluster_.GetHost(id);
   host.GetNode().InitializeHistory(host.GetLocalTime(), [this, id, index](const Result<>& result) {
     options_.log(
         fmt::format("operator's init on host {}: {}", id, result ? "ok" : result.error().message));
-    if (!result) disks_.CancelRecovery(index);
+    disks_.FinishRecovery(index, /*has_kept_facts=*/!result);
   });
 }
 
 void RecoveryOperator::RecoverHost(HostId id) {
   recovered_hosts_.insert(id);
   const bool assumes_current = !disks_.HasDiskFault(id) && sampler_.DrawIndex(2) == 0;
-  const size_t index = disks_.RecordRecovery(id);
+  const size_t index = disks_.StartRecovery(id, hosts_[id].stall_time);
   if (options_.sink != nullptr) {
     options_.sink->Record(
         {.time = cluster_.GetTime().time_since_epoch(), .kind = EventKind::kRecovery, .host = id});
@@ -96,7 +100,7 @@ void RecoveryOperator::RecoverHost(HostId id) {
                                   summary->is_new_history, summary->is_quarantined,
                                   fmt::join(summary->source_hosts, ", "))
                     : summary.error().message));
-        if (!summary || assumes_current || !summary->is_quarantined) disks_.CancelRecovery(index);
+        disks_.FinishRecovery(index, !summary || assumes_current || !summary->is_quarantined);
       });
 }
 
@@ -115,7 +119,7 @@ void RecoveryOperator::RestartHost(HostId id) {
 
 bool RecoveryOperator::HasIntervened(Time start_time, Time end_time) const {
   return std::ranges::any_of(remedies_, [&](const Remedy& remedy) {
-    return remedy.error_time <= end_time && start_time <= remedy.time + kRemedyInterval;
+    return remedy.stall_time <= end_time && start_time <= remedy.time + kRemedyInterval;
   });
 }
 

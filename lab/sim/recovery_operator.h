@@ -33,11 +33,12 @@ class RecoveryOperator {
  private:
   struct Remedy {
     HostId host = 0;
-    Time error_time;  // Since when the host has named it.
+    Time stall_time;
     Time time;
     std::string description;
   };
   struct HostState {
+    Time stall_time;  // The host has had a quorum at least until then.
     Time error_time = kNever;
     Time next_remedy_time;
   };

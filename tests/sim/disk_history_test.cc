@@ -51,18 +51,25 @@ TEST_F(DiskHistoryTest, ReadMayFailOnlyWhileFaultsHaveDestroyedEveryCopy) {
 
 TEST_F(DiskHistoryTest, LastCopyThatVanishesWithoutAFaultIsErasedEvenAfterARecovery) {
   GetHost(0).WipeDisk();
-  disks_->RecordRecovery(0);
+  disks_->StartRecovery(0, cluster->GetTime());
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kLostHistory);
   GetHost(1).GetFileSystem().Restore(backups_[1]);  // Unobserved, like a daemon's erasure.
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kErased);
 }
 
 TEST_F(DiskHistoryTest, RecoveredReceiverMustReturnTheFlowsOfItsManifestOnRequest) {
-  const size_t index = disks_->RecordRecovery(0);
+  const size_t index = disks_->StartRecovery(0, cluster->GetTime());
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kLostHistory);
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown, /*allows_unknown_status=*/true), kNone);
-  disks_->CancelRecovery(index);
+  disks_->FinishRecovery(index, /*has_kept_facts=*/true);
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kNone);
+}
+
+TEST_F(DiskHistoryTest, ReadIsUnavailableOnlyUntilTheRecoveryHasEnded) {
+  const size_t index = disks_->StartRecovery(0, cluster->GetTime());
+  EXPECT_EQ(FailRead(ErrorCode::kUnavailable, /*allows_unknown_status=*/true), kLostHistory);
+  disks_->FinishRecovery(index, /*has_kept_facts=*/false);
+  EXPECT_EQ(FailRead(ErrorCode::kUnavailable, /*allows_unknown_status=*/true), kNone);
 }
 
 TEST_F(DiskHistoryTest, HistoryIsLostWithTheLastReplicaOfItsWitnessSet) {
