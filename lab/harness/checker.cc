@@ -218,7 +218,10 @@ class Checker {
     const std::span<const TraceFlow> flows = trace_.GetFlows(read.coflow);
     bool is_expected = false;
     for (FlowId id = 0; !read.status && id < flows.size(); ++id) {
-      if (read.flow_id.value_or(id) != id || flows[id].receiver != read.host) continue;
+      if (read.flow_id.value_or(id) != id || flows[id].receiver != read.host ||
+          std::ranges::binary_search(read.released_flow_ids, id)) {
+        continue;
+      }
       const ReadFailureCause cause = FindFailureCause(read, id);
       is_expected |= cause != ReadFailureCause::kNone;
       if (cause != ReadFailureCause::kErased) continue;

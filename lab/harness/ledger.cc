@@ -231,6 +231,10 @@ void Ledger::RecordReadResult(const Event& event) {
                                    event.error, event.HasFlag(kAnyStatusFlag)});
   if (const auto last = complete_read_times.find(event.coflow); last != complete_read_times.end())
     summary_.failed_reads.back().last_complete_time = last->second;
+  for (FlowId id = 0; !flow_id && id < trace_.coflows[event.coflow].flow_count; ++id) {
+    if (GetReleaseState(event, id) > release)
+      summary_.failed_reads.back().released_flow_ids.push_back(id);
+  }
 }
 
 void Ledger::RecordDelivery(const Event& event) {

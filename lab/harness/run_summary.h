@@ -102,10 +102,12 @@ struct FailedRead {
   bool allows_unknown_status = false;
   // For a recomputable coflow: when a read on this host last returned `complete`.
   std::optional<Duration> last_complete_time;
+  std::vector<FlowId> released_flow_ids;  // Those that a Release of single flows may have freed.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(coflow, host, time, flow_id, status, error, allows_unknown_status, last_complete_time);
+    codec(coflow, host, time, flow_id, status, error, allows_unknown_status, last_complete_time,
+          released_flow_ids);
   }
 };
 
