@@ -20,8 +20,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
     : options_(std::move(options)),
       shard_count_(shard.count),
       fabric_(queue_, options_.host_count, options_.fabric, options_.seed, shard) {
-  SetMembership({.link_mbps = std::vector(options_.host_count, options_.fabric.link_mbps),
-                 .may_have_grown = false});
+  SetMembership({.link_mbps = std::vector(options_.host_count, options_.fabric.link_mbps)});
   options_.node.allow_single_copy |= options_.host_count == 1;  // As `coflow cluster up` does.
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
@@ -52,7 +51,6 @@ void SimulatedCluster::SetMemberCount(size_t member_count) {
 void SimulatedCluster::SetMembers(const std::vector<HostId>& hosts, bool is_member) {
   Membership membership = *options_.node.membership;
   membership.link_mbps.resize(options_.host_count);
-  membership.may_have_grown |= is_member;
   for (const HostId host : hosts) {
     membership.link_mbps[host] = is_member ? options_.fabric.link_mbps : 0;
     if (is_member) {

@@ -20,8 +20,6 @@ struct Membership {
   std::vector<double> link_mbps;
   // By uid. Users share each port in proportion to these; a user that is not listed has 1.
   std::map<uint32_t, double> share_weights;
-  // False only if the cluster file states that no host was added after the cluster's first start.
-  bool may_have_grown = true;
   // The hosts that an operator has declared gone for good. None of them is in the cluster.
   std::set<HostId> removed_hosts;
 
@@ -29,7 +27,7 @@ struct Membership {
     return host < link_mbps.size() && link_mbps[host] > 0;
   }
   // A host that is neither contained nor removed may be missing from an outdated cluster file, so
-  // its absence must not erase anything, acknowledge anything or lower a quorum.
+  // its absence must not erase or acknowledge anything.
   [[nodiscard]] bool IsRemoved(HostId host) const { return removed_hosts.contains(host); }
   [[nodiscard]] double GetShareWeight(uint32_t uid) const {
     const auto found = share_weights.find(uid);

@@ -123,14 +123,14 @@ TEST_F(RetentionTest, SmallClustersSurviveTheLossOfEachDisk) {
   }
 }
 
-TEST_F(RetentionTest, RemovingALostHostLetsARestartedOneCatchUp) {
+TEST_F(RetentionTest, RecoveryLetsARestartedHostCatchUpWithoutALostOne) {
   Start({.host_count = 3});
   const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = {{0, 0, 2}}}, kSize);
   ExpectOnTime(coflow);
   GetHost(2).Kill();
   Restart(0);
   EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kUnavailable);
-  cluster->SetMemberCount(2);
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   EXPECT_THAT(ReadVerified(coflow, 0, kSize), ElementsAre(0));
 }
 

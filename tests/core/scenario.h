@@ -124,6 +124,26 @@ class ScenarioTest : public testing::Test {
     ASSERT_TRUE(GetHost(host).Start());
   }
 
+  // Runs `coflow init` on `host`, and returns its error.
+  std::optional<ErrorCode> InitializeHistory(HostId host) {
+    std::optional<Result<>> result;
+    GetHost(host).GetNode().InitializeHistory(GetHost(host).GetLocalTime(),
+                                              [&](Result<> value) { result = std::move(value); });
+    GetHost(host).Wake();
+    EXPECT_TRUE(cluster->RunUntil([&] { return result.has_value(); }, 600s));
+    return result && !*result ? std::optional(result->error().code) : std::nullopt;
+  }
+  // Runs `coflow recover` on `host`.
+  Result<RecoverySummary> RecoverHistory(HostId host, bool assume_current = false) {
+    std::optional<Result<RecoverySummary>> result;
+    GetHost(host).GetNode().RecoverHistory(
+        GetHost(host).GetLocalTime(), assume_current,
+        [&](Result<RecoverySummary> value) { result = std::move(value); });
+    GetHost(host).Wake();
+    EXPECT_TRUE(cluster->RunUntil([&] { return result.has_value(); }, 600s));
+    return result.value_or(MakeError(ErrorCode::kUnavailable, "recover has not ended"));
+  }
+
   std::unique_ptr<SimulatedCluster> cluster;
   int dropped_count = 0;
 

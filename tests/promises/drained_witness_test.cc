@@ -63,10 +63,37 @@ TEST_F(DrainedWitnessTest, DrainedHostAloneConfirmsNeitherACommitNorACopy) {
 TEST_F(DrainedWitnessTest, UndrainRestoresTheQuorum) {
   StoreCoflow();
   ASSERT_TRUE(DrainHost(2));
+  GetHost(2).SetDraining(false);
+  cluster->RunFor(1s);
   GetHost(1).Kill();
   cluster->RunFor(15s);
-  GetHost(2).SetDraining(false);
   EXPECT_EQ(GetError(LaunchLocalFlow().sends[0]), std::nullopt);
+}
+
+// K777.
+TEST_F(DrainedWitnessTest, SecondDrainFails) {
+  const Coflow released = StoreCoflow();
+  ASSERT_TRUE(DrainHost(2));
+  EXPECT_EQ(GetHost(2).GetNode().GetDrainError(), std::nullopt);
+  ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
+  EXPECT_FALSE(DrainHost(1));
+  const std::optional<Error> error = GetHost(1).GetNode().GetDrainError();
+  ASSERT_TRUE(error);
+  EXPECT_THAT(error->message, testing::HasSubstr("last witness of host 0"));
+  GetHost(1).Kill();
+  const Coflow local = LaunchLocalFlow();
+  cluster->RunFor(15s);
+  EXPECT_FALSE(local.sends[0]->is_finished);
+}
+
+// K990. Host 2 cannot finish its drain, because it has a flow.
+TEST_F(DrainedWitnessTest, UnfinishedDrainChangesNoQuorum) {
+  const Coflow released = StoreCoflow();
+  ExpectOnTime(Launch(2, {.timeout = 900ms, .flows = {{0, 2, 0}}}, kFlowBytes));
+  EXPECT_FALSE(DrainHost(2));
+  GetHost(1).Kill();
+  cluster->RunFor(15s);
+  EXPECT_EQ(ReleaseCoflow(released), std::nullopt);
 }
 
 TEST_F(DrainedWitnessTest, HostThatCannotFinishItsDrainStillConfirmsCommits) {

@@ -24,8 +24,7 @@ TEST_F(QuorumTest, HostWithAFailedDiskDrains) {
       EXPECT_EQ(metrics.witnessed_hosts, 0U);
       EXPECT_EQ(metrics.required_copies, 0U);
       EXPECT_EQ(CountDrainWork(metrics), 0U);
-      // In a smaller cluster, no host can replace it as a witness.
-      EXPECT_EQ(CountLaggingWitnesses() == 0, host_count > 4);
+      EXPECT_EQ(CountLaggingWitnesses(), 0U);
       GetHost(1).Kill();
       cluster->OmitMembers({1});
       cluster->RunFor(30s);

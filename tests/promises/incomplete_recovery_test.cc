@@ -4,42 +4,6 @@
 namespace coflow {
 namespace {
 
-TEST_F(QuorumTest, HistoryChangeBeforeTheFirstCatchUpKeepsARunningCoflow) {
-  StartCluster(6, {1, 2, 3, 4});
-  const Coflow earlier = StoreCoflow();
-  cluster->RunFor(2s);
-  LoseHost(0);
-  GetHost(5).Kill();
-  AddHosts({0, 1, 2, 3, 4});
-  for (HostId host = 0; host < 5; ++host) cluster->OmitMembersAt(host, {5});
-  cluster->RunFor(5s);
-  sender = 4;
-  StoreCoflow();
-  cluster->RunFor(2s);
-
-  // Host 0 merges its second history, and cannot commit the result.
-  DropFrames<WitnessAckFrame>(INT_MAX, [](const auto& frame) { return frame.owner == 0; });
-  Restart(0, /*wipe_disk=*/true);
-  cluster->RunFor(1s);
-  Coflow running = Create(4, {.timeout = 60s, .flows = {{0, 0, 4}}});
-  Open(running);
-  cluster->RunFor(500ms);
-  ASSERT_EQ(GetHost(0).GetMetrics().catching_up, 1U);
-  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
-    return datagram.destination != 0 ||
-           !(HasFrame<WitnessAckFrame>(datagram) || HasFrame<WitnessPageFrame>(datagram));
-  });
-  for (HostId host = 0; host < 5; ++host) cluster->OmitMembersAt(host, {});
-  StartHosts({5});
-  cluster->RunFor(1s);
-  const Log send = Send(running, running.flows[0], kFlowBytes);
-  cluster->RunFor(1s);
-  cluster->GetFabric().SetFilter(nullptr);
-  EXPECT_EQ(GetError(send), std::nullopt);
-  EXPECT_TRUE(IsReadable(running));
-  EXPECT_TRUE(IsReadable(earlier));
-}
-
 TEST_F(QuorumTest, SendAfterACommittedMoveWaitsForTheCommitOfAnother) {
   StartCluster(9);
   Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 4, 8}, {1, 5, 8}, {2, 6, 8}}});

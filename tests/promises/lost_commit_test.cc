@@ -6,17 +6,9 @@ namespace {
 
 class LostCommitTest : public QuorumTest {
  protected:
-  Snapshots TakeSnapshots(const std::vector<HostId>& hosts) {
-    Snapshots snapshots;
-    for (const HostId host : hosts) snapshots[host] = GetHost(host).GetFileSystem().TakeSnapshot();
-    return snapshots;
-  }
   void RestoreTogether(const Snapshots& snapshots) {
     for (const auto& [host, snapshot] : snapshots) GetHost(host).Kill();
     RestoreSnapshots(snapshots);
-  }
-  std::optional<ErrorCode> GetReadError(const Coflow& coflow) {
-    return GetError(GetHost(0).Submit(ReadRequest{coflow.spec}));
   }
 };
 
@@ -86,8 +78,8 @@ TEST_F(LostCommitTest, WitnessThatMissedARestoreErasesNoLaterCoflow) {
   }
 }
 
-// Host 0 starts a history while host 2 is down, and host 2 loses its disk during the merge.
-TEST_F(LostCommitTest, MergeOfHistoriesUsesAnEpochAboveAllThatTheOwnerHasSeen) {
+// Host 0 starts a second history while host 2 is removed, and host 2 returns with the first.
+TEST_F(LostCommitTest, DiskOfASupersededHistoryErasesNoLaterCoflow) {
   StartCluster(3);
   sender = 1;
   StoreCoflow();
@@ -101,26 +93,21 @@ TEST_F(LostCommitTest, MergeOfHistoriesUsesAnEpochAboveAllThatTheOwnerHasSeen) {
   for (const HostId host : {0, 1}) LoseHost(host);
   StartHosts({0, 1});
   cluster->RunFor(1s);
-  bool has_responded = false;
-  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    const bool is_response =
-        datagram.source == 2 &&
-        HasFrame<WitnessStateFrame>(datagram, [](const auto& frame) { return frame.owner == 0; });
-    return !is_response || !std::exchange(has_responded, true);
-  });
   AddHosts({2});
-  ASSERT_TRUE(cluster->RunUntil([&] { return has_responded; }, 5s));
-  cluster->RunFor(10ms);
-  Restart(2, /*wipe_disk=*/true);
-  cluster->GetFabric().SetFilter(nullptr);
   cluster->RunFor(3s);
+  for (const HostId host : {0, 1}) {
+    EXPECT_EQ(GetHistoryState(host), HistoryState::kFenced);
+    Restart(host);
+    ASSERT_TRUE(RecoverHistory(host));
+  }
+  ASSERT_TRUE(RecoverHistory(2));
   const Coflow coflow = StoreCoflow();
   RestoreSnapshots(snapshots);
   cluster->RunFor(3s);
   EXPECT_TRUE(IsReadable(coflow));
 }
 
-TEST_F(LostCommitTest, UnfilledWitnessAndOneLostDiskDoNotEndARunningCoflow) {
+TEST_F(LostCommitTest, LeadWithTwoReplacedWitnessesDoesNotMissARunningCoflow) {
   for (const bool is_lost_before_open : {true, false}) {
     SCOPED_TRACE(is_lost_before_open);
     StartCluster(4);
@@ -136,9 +123,11 @@ TEST_F(LostCommitTest, UnfilledWitnessAndOneLostDiskDoNotEndARunningCoflow) {
     GetHost(0).Kill();
     LoseHost(2);
     StartHosts({0, 1, 2});
-    cluster->RunFor(2s);
-    EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
-    EXPECT_TRUE(IsReadable(coflow));
+    cluster->RunFor(3s);
+    EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
+    for (const HostId host : {3, 0}) ASSERT_TRUE(RecoverHistory(host, /*assume_current=*/true));
+    EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), ErrorCode::kOutcomeUnknown);
+    EXPECT_TRUE(IsReadable(StoreCoflow()));
   }
 }
 
@@ -197,23 +186,27 @@ TEST_F(LostCommitTest, WitnessThatReturnsAfterTheCatchUpRestoresARelease) {
   }
 }
 
+// K903.
 TEST_F(LostCommitTest, WitnessThatWasRemovedDuringARestoreErasesNoLaterCoflow) {
-  for (const HostId late_host : {2, 3}) {
+  allow_single_copy = true;
+  for (const HostId late_host : {1, 2, 3}) {
     SCOPED_TRACE(late_host);
     StartCluster(late_host + 1);
-    sender = 1;
+    sender = late_host == 1 ? 0 : 1;
     StoreCoflow();
     cluster->RunFor(3s);
-    Snapshots snapshots = TakeSnapshots({0, 1, 2});
-    snapshots.erase(late_host);
+    Snapshots snapshots;
+    for (HostId host = 0; host < late_host; ++host) snapshots.merge(TakeSnapshots({host}));
     for (int restart_count = 0; restart_count < 4; ++restart_count) {
       Restart(0);
       cluster->RunFor(3s);
     }
     GetHost(late_host).Kill();
     cluster->SetMembers({late_host}, false);
-    RestoreTogether(snapshots);
+    RestoreFiles(snapshots);
     cluster->RunFor(3s);
+    EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
+    ASSERT_TRUE(RecoverHistory(0));
     const Coflow coflow = StoreCoflow();
     AddHosts({late_host});
     cluster->RunFor(20s);
@@ -223,17 +216,17 @@ TEST_F(LostCommitTest, WitnessThatWasRemovedDuringARestoreErasesNoLaterCoflow) {
   }
 }
 
-// The restored cluster file declares host 1 removed, and lacks the hosts that were added later.
-TEST_F(LostCommitTest, OwnerWhoseOnlyWitnessIsWaivedIsSupersededByItsLaterWitnesses) {
+// K764. The restored cluster file declares host 1 removed, and lacks the hosts that were added.
+TEST_F(LostCommitTest, BackupWithItsOldClusterFileForksNoWitnessSet) {
+  allow_single_copy = true;
   StartCluster(5, {2, 3, 4});
   sender = 1;
   StoreCoflow();
   cluster->RunFor(3s);
   const Snapshots snapshots = TakeSnapshots({0});
-  RemoveHosts({1});
   AddHosts({2, 3, 4});
   cluster->RunFor(20s);
-  Restart(0);
+  RemoveHosts({1});
   cluster->RunFor(3s);
   sender = 4;
   const Coflow coflow = StoreCoflow();
@@ -241,6 +234,8 @@ TEST_F(LostCommitTest, OwnerWhoseOnlyWitnessIsWaivedIsSupersededByItsLaterWitnes
   for (const HostId host : {0, 2, 3, 4}) GetHost(host).Kill();
   cluster->OmitMembers({2, 3, 4});
   RestoreTogether(snapshots);
+  sender = 0;
+  EXPECT_NE(GetError(LaunchCoflow().sends[0]), std::nullopt);
   cluster->RunFor(10s);
   AddHosts({2, 3, 4});
   cluster->RunFor(20s);
@@ -248,7 +243,7 @@ TEST_F(LostCommitTest, OwnerWhoseOnlyWitnessIsWaivedIsSupersededByItsLaterWitnes
   EXPECT_EQ(GetReadError(coflow), std::nullopt);
 }
 
-// After the loss of all disks, host 0 records the release in a new history.
+// K763. After the loss of all disks, host 0 records the release in a new history.
 TEST_F(LostCommitTest, DiskOfAnEarlierHistoryUndoesNoRelease) {
   for (const bool is_released : {false, true}) {
     SCOPED_TRACE(is_released);
@@ -265,18 +260,22 @@ TEST_F(LostCommitTest, DiskOfAnEarlierHistoryUndoesNoRelease) {
     }
     cluster->RunFor(3s);
     RestoreTogether(snapshots);
-    EXPECT_EQ(GetReadError(coflow),
-              is_released ? std::optional(ErrorCode::kNotFound) : std::nullopt);
+    ExpectUnavailableRead(coflow, "two histories");
+    ASSERT_TRUE(RecoverHistory(0));
+    EXPECT_THAT(GetReadError(coflow),
+                testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
   }
 }
 
 // The declaration was wrong, and host 0 has kept its disk.
 TEST_F(LostCommitTest, ReturningOnlyWitnessUndoesNoRelease) {
+  allow_single_copy = true;
   StartCluster(2);
   const Coflow coflow = StoreCoflow();
   cluster->RunFor(3s);
   GetHost(1).Kill();
   cluster->SetMembers({1}, false);
+  ASSERT_TRUE(RecoverHistory(0));
   ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
   cluster->RunFor(120s);
   GetHost(0).Kill();

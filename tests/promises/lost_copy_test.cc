@@ -118,13 +118,14 @@ TEST_F(LostCopyTest, RemovalOfADeadReceiverEndsTheReturnOfItsFlow) {
 }
 
 TEST_F(LostCopyTest, OnlyHostCountsNoCopyForARemovedReceiverAsUnrepaired) {
-  Start({.host_count = 2});
+  Start({.host_count = 2, .node = {.allow_single_copy = true}});
   ExpectOnTime(
       Launch(kHolderHost, {.timeout = 3s, .flows = {{0, kReceiverHost, kHolderHost}}}, 1000));
   LoseDisk(kReceiverHost);
   cluster->RunFor(20s);
   EXPECT_EQ(CountUnrepairedFlows(kHolderHost), 1);
   cluster->SetMembers({kReceiverHost}, false);
+  ASSERT_TRUE(RecoverHistory(kHolderHost));
   cluster->RunFor(20s);
   EXPECT_EQ(CountUnrepairedFlows(kHolderHost), 0);
 }

@@ -48,6 +48,23 @@ class MembershipTest : public ScenarioTest {
     cluster->SetMembers(hosts, true);
     for (const HostId host : hosts) ASSERT_TRUE(GetHost(host).Start());
   }
+  // An empty disk must hear from most of the listed hosts, or it could miss a `coflow recover`.
+  void ExpectFlowOnceRemoved(const Coflow& coflow, HostId last_lost_host) {
+    Restart(0, /*wipe_disk=*/true);
+    const Log read = GetHost(0).Submit(ReadRequest{coflow.spec});
+    ASSERT_EQ(GetError(read), ErrorCode::kUnavailable);
+    EXPECT_THAT(read->GetLast<Error>()->message,
+                testing::HasSubstr("remove them from the cluster file"));
+    for (HostId host = 1; host <= last_lost_host; ++host) RemoveHost(host);
+    EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0));
+  }
+  // The receiver and two of its three witnesses have lost their disks.
+  void ExpectFlowAfterRecovery(const Coflow& coflow) {
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kUnavailable);
+    ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+    EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0));
+  }
   void ExpectFlowAfterDiskLoss(const Coflow& coflow) {
     Restart(0, /*wipe_disk=*/true);
     EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0));
@@ -75,7 +92,7 @@ TEST_P(WitnessChangeTest, FlowsOutliveSixWitnessesThatAreLostInTurn) {
     LoseHost(host);
     cluster->RunFor(kRepairTime);
   }
-  ExpectFlowAfterDiskLoss(coflow);
+  ExpectFlowOnceRemoved(coflow, 6);
 }
 
 TEST_P(WitnessChangeTest, FlowsOutliveSixWitnessesThatAreRemovedInTurn) {
@@ -98,7 +115,7 @@ TEST_P(WitnessChangeTest, FlowsOutliveTwoWitnessesThatAreRemovedTogether) {
   cluster->RunFor(1s);
   RemoveHost(1);
   RemoveHost(2);
-  ExpectFlowAfterDiskLoss(coflow);
+  ExpectFlowAfterRecovery(coflow);
 }
 
 TEST_P(WitnessChangeTest, SilentWitnessLagsUntilItIsReplaced) {
@@ -111,7 +128,7 @@ TEST_P(WitnessChangeTest, SilentWitnessLagsUntilItIsReplaced) {
   ASSERT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().lagging_witnesses == 0; }, 25s));
   RemoveHost(2);
   RemoveHost(3);
-  ExpectFlowAfterDiskLoss(coflow);
+  ExpectFlowAfterRecovery(coflow);
 }
 
 TEST_P(WitnessChangeTest, EmptyHostFindsItsWitnessesBehindAHundredNewHosts) {
@@ -163,17 +180,23 @@ TEST_F(MembershipTest, ReleaseOutlivesUnnoticedLossesOfAllWitnesses) {
   }
 }
 
-TEST_F(MembershipTest, EveryHostCanDrainOnceAllFlowsAreReleased) {
-  for (const size_t host_count : {2, 3, 10}) {
+TEST_F(MembershipTest, AllHostsButTwoCanDrainOnceAllFlowsAreReleased) {
+  for (const size_t host_count : {3, 10}) {
     SCOPED_TRACE(host_count);
     StartCluster(host_count);
     const Coflow coflow = StoreCoflow();
-    for (size_t host = 0; host < host_count; ++host) GetHost(host).SetDraining(true);
+    const auto count_drain_work = [&] {
+      uint64_t count = 0;
+      for (size_t host = 0; host + 2 < host_count; ++host)
+        count += CountDrainWork(GetHost(host).GetMetrics());
+      return count;
+    };
+    for (size_t host = 0; host + 2 < host_count; ++host) GetHost(host).SetDraining(true);
     cluster->RunFor(100s);
-    EXPECT_GT(cluster->SumMetrics().witnessed_hosts, 0U);
+    EXPECT_GT(count_drain_work(), 0U);
     ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
     cluster->RunFor(2s);
-    EXPECT_EQ(cluster->SumMetrics().witnessed_hosts, 0U);
+    EXPECT_EQ(count_drain_work(), 0U);
   }
 }
 
@@ -196,7 +219,7 @@ TEST_F(MembershipTest, IdleHostCompletesCoflowsAfterAllItsVotersHaveDied) {
     cluster->RunFor(kRepairTime);
   }
   Restart(0);
-  ExpectFlowAfterDiskLoss(StoreCoflow());
+  ExpectFlowOnceRemoved(StoreCoflow(), 7);
 }
 
 TEST_F(MembershipTest, ReleaseOutlivesTheDisksOfAllVoters) {
@@ -246,19 +269,19 @@ TEST_F(MembershipTest, EmptyHostWaitsForItsUnreachableVotersBehindNewHosts) {
   }
 }
 
-TEST_F(MembershipTest, NewClusterStartsAlthoughAFewHostsNeverDo) {
+TEST_F(MembershipTest, NewClusterStartsWithInitAlthoughAFewHostsNeverDo) {
   StartCluster(14);
   for (HostId host = 0; host < 14; ++host) LoseHost(host);
   for (HostId host = 0; host < 14; ++host) {
     if (host == 2 || host == 6 || host == 7) continue;
     ASSERT_TRUE(GetHost(host).Start());
   }
+  for (const HostId host : {0, 13}) ASSERT_EQ(InitializeHistory(host), std::nullopt);
   ExpectFlowAfterDiskLoss(StoreCoflow(10s));
 }
 
 // Its responses are the same as those of an empty host whose earlier cluster is cut off.
-TEST_F(MembershipTest, NewClusterThatMayHaveGrownWaitsForItsLastHost) {
-  cluster->SetMembers({4}, true);
+TEST_F(MembershipTest, NewClusterWaitsForItsLastHost) {
   for (HostId host = 0; host < 10; ++host) LoseHost(host);
   for (HostId host = 0; host < 10; ++host) ASSERT_TRUE(host == 4 || GetHost(host).Start());
   const Coflow coflow = Launch(9, {.timeout = 500ms, .flows = {{0, 0, 9}}}, kFlowBytes);
@@ -266,7 +289,7 @@ TEST_F(MembershipTest, NewClusterThatMayHaveGrownWaitsForItsLastHost) {
   const Log release = GetHost(0).Submit(ReleaseRequest{coflow.spec});
   ASSERT_EQ(GetError(release), ErrorCode::kUnavailable);
   EXPECT_THAT(release->GetLast<Error>()->message,
-              testing::HasSubstr("hosts 4; for a new cluster, see last_initial_host_id"));
+              testing::AllOf(testing::HasSubstr("hosts 4)"), testing::HasSubstr("coflow init")));
   RemoveHost(4);
   ExpectFlowAfterDiskLoss(StoreCoflow());
 }
@@ -297,10 +320,11 @@ TEST_F(MembershipTest, HostThatIsDownIsReplacedAlthoughAnotherIsAdded) {
   }
 }
 
-TEST_F(MembershipTest, NewHostStartsAlthoughItsThreeNearestHostsAreDown) {
+TEST_F(MembershipTest, NewHostStartsWithInitAlthoughItsThreeNearestHostsAreDown) {
   StartCluster(10, {0});
   for (const HostId host : {1, 2, 3}) LoseHost(host);
   AddHosts({0});
+  ASSERT_EQ(InitializeHistory(0), std::nullopt);
   ExpectFlowAfterDiskLoss(StoreCoflow(10s));
 }
 
@@ -346,6 +370,8 @@ TEST_F(MembershipTest, HostWithoutARecordDoesNotSayThatFlowsWereReleased) {
   const Coflow coflow = StoreCoflow();
   for (HostId host = 0; host <= 3; ++host) LoseHost(host);
   for (HostId host = 0; host <= 3; ++host) ASSERT_TRUE(GetHost(host).Start());
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kUnavailable);
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
 }
 

@@ -12,7 +12,7 @@ class QuorumTest : public ScenarioTest {
 
   void SetUp() override { StartCluster(6); }
   void StartCluster(size_t host_count, const std::vector<HostId>& absent_hosts = {}) {
-    Start({.host_count = host_count});
+    Start({.host_count = host_count, .node = {.allow_single_copy = allow_single_copy}});
     RemoveHosts(absent_hosts);
     sender = static_cast<HostId>(host_count - 1);
     cluster->RunFor(1s);
@@ -37,6 +37,11 @@ class QuorumTest : public ScenarioTest {
     return cluster->RunUntil([&] { return GetHost(host).GetMetrics().witnessed_hosts == 0; }, 20s);
   }
   using Snapshots = std::map<HostId, MemoryFileSystem::Snapshot>;
+  Snapshots TakeSnapshots(const std::vector<HostId>& hosts) {
+    Snapshots snapshots;
+    for (const HostId host : hosts) snapshots[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+    return snapshots;
+  }
   // Of every host but host 0.
   Snapshots TakeOtherSnapshots() {
     Snapshots snapshots;
@@ -44,6 +49,15 @@ class QuorumTest : public ScenarioTest {
       snapshots[host] = GetHost(host).GetFileSystem().TakeSnapshot();
     return snapshots;
   }
+  // Stops all those hosts, and starts them from backups of their files, with new directory ids.
+  void RestoreFiles(const Snapshots& snapshots) {
+    for (const auto& [host, snapshot] : snapshots) {
+      GetHost(host).Kill();
+      GetHost(host).RestoreDisk(snapshot, RestoreKind::kFiles);
+    }
+    for (const auto& [host, snapshot] : snapshots) StartHosts({host});
+  }
+  // An undeclared rollback of each block device in turn, which keeps the directory ids.
   void RestoreSnapshots(const Snapshots& snapshots) {
     for (const auto& [host, snapshot] : snapshots) {
       GetHost(host).Kill();
@@ -73,6 +87,19 @@ class QuorumTest : public ScenarioTest {
     return GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec}));
   }
   bool IsReadable(const Coflow& coflow) { return ReadVerified(coflow, 0, kFlowBytes).size() == 1; }
+  std::optional<ErrorCode> GetReadError(const Coflow& coflow) {
+    return GetError(GetHost(0).Submit(ReadRequest{coflow.spec}));
+  }
+  void ExpectQuarantine(const Coflow& coflow) {
+    EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+    const Log read =
+        GetHost(0).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true});
+    ASSERT_EQ(GetError(read), std::nullopt);
+    EXPECT_EQ(read->GetLast<FlowData>()->flows.size(), 1U);
+  }
+  HistoryState GetHistoryState(HostId host = 0) {
+    return GetHost(host).GetNode().GetHistoryStatus().state;
+  }
   void ExpectUnavailableRead(const Coflow& coflow, const std::string& cause) {
     const Log read = GetHost(0).Submit(ReadRequest{coflow.spec});
     ASSERT_EQ(GetError(read), ErrorCode::kUnavailable);
@@ -80,6 +107,7 @@ class QuorumTest : public ScenarioTest {
   }
 
   HostId sender = 0;
+  bool allow_single_copy = false;  // For the next StartCluster.
 };
 
 }  // namespace coflow

@@ -16,7 +16,8 @@ TEST_F(QuorumTest, HostDoesNotCommitWithoutItsOnlyWitness) {
   EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
 }
 
-TEST_F(QuorumTest, OnlyADeclaredRemovalWaivesAVote) {
+TEST_F(QuorumTest, NoRemovalWaivesAVote) {
+  allow_single_copy = true;
   for (const size_t host_count : {2, 3}) {
     SCOPED_TRACE(host_count);
     StartCluster(host_count);
@@ -25,8 +26,10 @@ TEST_F(QuorumTest, OnlyADeclaredRemovalWaivesAVote) {
     LoseHost(1);
     Restart(0);
     cluster->OmitMembers({1});
-    ExpectUnavailableRead(coflow, "host 1 is neither in the cluster file nor");
+    ExpectUnavailableRead(coflow, "host 1 is not in the cluster file");
     RemoveHosts({1});
+    ExpectUnavailableRead(coflow, "coflow recover");
+    ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
     EXPECT_TRUE(IsReadable(coflow));
     EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
   }
@@ -35,6 +38,7 @@ TEST_F(QuorumTest, OnlyADeclaredRemovalWaivesAVote) {
 TEST_F(QuorumTest, DrainedHostNeedsNoDeclaration) {
   for (const size_t host_count : {2, 3, 4, 6}) {
     SCOPED_TRACE(host_count);
+    allow_single_copy = host_count == 2;
     StartCluster(host_count);
     const Coflow coflow = StoreCoflow();
     if (host_count == 2) {
@@ -57,12 +61,12 @@ TEST_F(QuorumTest, OutdatedClusterFileErasesNothing) {
   LoseHost(0);
   cluster->OmitMembersAt(0, {1, 2, 3});
   StartHosts({0});
-  ExpectUnavailableRead(coflow, "removed_host_ids");
+  ExpectUnavailableRead(coflow, "host 1 is not in the cluster file");
   cluster->OmitMembersAt(0, {});
   EXPECT_TRUE(IsReadable(coflow));
 }
 
-TEST_F(QuorumTest, EmptyHostThatTookItselfForNewErasesNothing) {
+TEST_F(QuorumTest, EmptyHostWhoseClusterFileOmitsAllOthersErasesNothing) {
   for (const bool is_reloaded : {true, false}) {
     SCOPED_TRACE(is_reloaded);
     StartCluster(3);
@@ -83,22 +87,46 @@ TEST_F(QuorumTest, EmptyHostThatTookItselfForNewErasesNothing) {
   }
 }
 
-TEST_F(QuorumTest, ReleaseOnAnEmptyHostThatTookItselfForNewHolds) {
-  StartCluster(2);
-  const Coflow coflow = StoreCoflow();
-  LoseHost(0);
-  cluster->OmitMembersAt(0, {1});
-  StartHosts({0});
-  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
-  cluster->RunFor(200s);
-  cluster->OmitMembersAt(0, {});
-  cluster->RunFor(100s);
-  EXPECT_FALSE(IsReadable(coflow));
-  EXPECT_EQ(cluster->SumMetrics().own_facts, 0U);
+// K988.
+TEST_F(QuorumTest, HostWhoseClusterFileOmitsItsOnlyPeerCommitsNothing) {
+  for (const bool is_disk_lost : {false, true}) {
+    SCOPED_TRACE(is_disk_lost);
+    StartCluster(2);
+    const Coflow coflow = StoreCoflow();
+    GetHost(0).Kill();
+    cluster->OmitMembersAt(0, {1}, /*is_declared=*/true);
+    Restart(0, is_disk_lost);
+    EXPECT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
+    sender = 0;
+    EXPECT_NE(GetError(LaunchCoflow().sends[0]), std::nullopt);
+    EXPECT_EQ(GetHistoryState(),
+              is_disk_lost ? HistoryState::kNeedsSecondHost : HistoryState::kNeedsRecovery);
+    cluster->RunFor(200s);
+    cluster->OmitMembersAt(0, {});
+    EXPECT_TRUE(IsReadable(coflow));
+    EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
+    cluster->RunFor(100s);
+    EXPECT_EQ(cluster->SumMetrics().own_facts, 0U);
+  }
+}
+
+// K812.
+TEST_F(QuorumTest, OnlyHostWithADataDirectoryCompletesNothingByDefault) {
+  Start({.host_count = 3, .store_kind = StoreKind::kNone});
+  GetHost(0).SetStoreKind(StoreKind::kDisk);
+  Restart(0);
+  sender = 0;
+  const Coflow refused = LaunchCoflow();
+  EXPECT_NE(GetError(refused.sends[0]), std::nullopt);
+  ExpectUnavailableRead(refused, "allow_single_copy");
+  GetHost(1).SetStoreKind(StoreKind::kDisk);
+  Restart(1);
+  cluster->RunFor(1s);
+  EXPECT_TRUE(IsReadable(StoreCoflow()));
 }
 
 TEST_F(QuorumTest, OnlyHostWithADataDirectoryKeepsOneCopyUntilAnotherHasOne) {
-  Start({.host_count = 3, .store_kind = StoreKind::kNone});
+  Start({.host_count = 3, .store_kind = StoreKind::kNone, .node = {.allow_single_copy = true}});
   const auto add_store = [&](HostId host) {
     GetHost(host).SetStoreKind(StoreKind::kDisk);
     Restart(host);
@@ -120,11 +148,12 @@ TEST_F(QuorumTest, EmptyHostWhoseWitnessRunsWithoutItsDataDirectoryErasesNothing
   Restart(1);
   StartHosts({0});
   cluster->RunFor(5s);
-  sender = 0;
-  const Coflow later = StoreCoflow();
+  ExpectUnavailableRead(coflow, "no other host with a data directory");
   GetHost(1).SetStoreKind(StoreKind::kDisk);
   Restart(1);
   cluster->RunFor(30s);
+  sender = 0;
+  const Coflow later = StoreCoflow();
   Restart(0, /*wipe_disk=*/true);
   EXPECT_TRUE(IsReadable(coflow));
   EXPECT_TRUE(IsReadable(later));
@@ -141,6 +170,8 @@ TEST_F(QuorumTest, LeadThatMayHaveLostASuccessDoesNotMissTheCoflow) {
   cluster->RunFor(20s);
   for (const HostId host : {2, 3}) Restart(host, /*wipe_disk=*/true);
   RestoreSnapshots(snapshots);
+  EXPECT_EQ(GetError(GetHost(0).Submit(StatusRequest{coflow.spec})), ErrorCode::kUnavailable);
+  ASSERT_TRUE(RecoverHistory(0));
   for (int start_count = 0; start_count < 2; ++start_count) {
     cluster->RunFor(5s);
     EXPECT_EQ(GetError(GetHost(0).Submit(StatusRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
@@ -149,18 +180,15 @@ TEST_F(QuorumTest, LeadThatMayHaveLostASuccessDoesNotMissTheCoflow) {
   EXPECT_THAT(ReadVerified(coflow, 4, kFlowBytes), testing::ElementsAre(0));
 }
 
-TEST_F(QuorumTest, WrongLastInitialHostIdErasesNothing) {
+TEST_F(QuorumTest, EmptyHostWaitsForTheOneSilentHostOfAGrownCluster) {
   StartCluster(6, {1, 2, 3, 4});
   const Coflow coflow = StoreCoflow();
   cluster->RunFor(2s);
   LoseHost(0);
   GetHost(sender).Kill();
   AddHosts({0, 1, 2, 3, 4});
-  auto membership = std::make_shared<Membership>(*cluster->GetOptions().node.membership);
-  membership->may_have_grown = false;
-  GetHost(0).GetNode().SetMembership(GetHost(0).GetLocalTime(), membership);
   cluster->RunFor(5s);
-  ASSERT_EQ(GetHost(0).GetMetrics().catching_up, 0U);
+  EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsInit);
   StartHosts({sender});
   cluster->RunFor(40s);
   Restart(0);
@@ -191,16 +219,20 @@ TEST_F(QuorumTest, BackupWhoseWitnessesWereRemovedWaitsForTheirSuccessors) {
     SCOPED_TRACE(witnesses.size());
     const auto new_host = static_cast<HostId>(witnesses.size() + 1);
     const std::vector<HostId> new_hosts{new_host, static_cast<HostId>(new_host + 1)};
+    allow_single_copy = witnesses.empty();
     StartCluster(new_host + 2, new_hosts);
     cluster->RunFor(10s);
     const auto snapshot = GetHost(0).GetFileSystem().TakeSnapshot();
     AddHosts(new_hosts);
     cluster->RunFor(2s);
-    RemoveHosts(witnesses);
+    for (const HostId host : witnesses) {
+      ASSERT_TRUE(DrainHost(host));
+      RemoveHosts({host});
+    }
     const Coflow coflow = StoreCoflow();
     cluster->GetFabric().Partition({0});
     RestoreReceiver(snapshot);
-    ExpectUnavailableRead(coflow, "may have replaced its witnesses");
+    ExpectUnavailableRead(coflow, "lacks a quorum of its witnesses");
     cluster->RunFor(5s);
     cluster->GetFabric().HealPartitions();
     EXPECT_TRUE(IsReadable(coflow));
@@ -402,6 +434,10 @@ TEST_F(QuorumTest, RestoredVoterOfARemovedHostDoesNotOverruleTheNewHostWithItsId
   cluster->RunFor(2s);
   RestoreSnapshots({{1, snapshot}});
   cluster->RunFor(5s);
+  // Its replica is of an earlier history.
+  ExpectUnavailableRead(coflow, "second history");
+  Restart(0);
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   EXPECT_TRUE(IsReadable(coflow));
   Restart(0);
   EXPECT_TRUE(IsReadable(coflow));
@@ -437,13 +473,20 @@ TEST_F(QuorumTest, PageFromBeforeAMergeDoesNotConfirmTheMergedFacts) {
   GetHost(1).Kill();
   ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
   cluster->RunFor(80s);
+  GetHost(0).Kill();
+  const auto is_own_page = [](const WitnessPageFrame& frame) { return frame.owner == 0; };
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.source != 1 || !HasFrame<WitnessPageFrame>(datagram, is_own_page);
+  });
+  StartHosts({1});
   Restart(0, /*wipe_disk=*/true);
   cluster->RunFor(1s);
   const uint64_t fact_count = GetHost(0).GetMetrics().own_facts;
   ASSERT_GT(fact_count, 0U);
   std::vector<std::byte> page;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    if (datagram.source != 2) return true;
+    if (datagram.source != 2)
+      return !page.empty() || !HasFrame<WitnessPageFrame>(datagram, is_own_page);
     return !HasFrame<WitnessPageFrame>(datagram, [&](const WitnessPageFrame& frame) {
       if (frame.owner == 0 && page.empty()) EncodeFrame(page, frame);
       return frame.owner == 0;
@@ -451,7 +494,6 @@ TEST_F(QuorumTest, PageFromBeforeAMergeDoesNotConfirmTheMergedFacts) {
   });
   Restart(2);
   ASSERT_TRUE(cluster->RunUntil([&] { return !page.empty(); }));
-  StartHosts({1});
   ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().own_facts > fact_count; }));
   GetHost(0).GetNode().HandleDatagram(
       GetHost(0).GetLocalTime(), {2, GetHost(2).GetBootId(), GetHost(2).TakeSequence(0)}, page);
@@ -519,14 +561,18 @@ TEST_F(QuorumTest, ObsoleteCopiesAreFreedOnAWitnessThatCannotWrite) {
   }
 }
 
-TEST_F(QuorumTest, DrainsDoNotShrinkTheWitnessSets) {
+TEST_F(QuorumTest, OnlyFinishedDrainsShrinkTheWitnessSets) {
   const Coflow coflow = StoreCoflow();
   for (HostId host = 0; host < 6; ++host) {
     GetHost(host).SetDraining(true);
     cluster->RunFor(1s);
   }
+  std::vector<HostId> unfinished_hosts;
+  for (HostId host = 0; host < 6; ++host) {
+    if (CountDrainWork(GetHost(host).GetMetrics()) > 0) unfinished_hosts.push_back(host);
+  }
   for (HostId host = 0; host < 6; ++host) GetHost(host).Kill();
-  StartHosts({0, 1, 2, 3, 4});
+  StartHosts(unfinished_hosts);
   EXPECT_TRUE(IsReadable(coflow));
 }
 

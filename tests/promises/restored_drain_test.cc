@@ -20,6 +20,7 @@ TEST_F(QuorumTest, RestoredBytesOfAForgottenReleaseAreFreedSoon) {
 
 TEST_F(QuorumTest, RestoredCopyForAnOmittedReceiverIsRequiredOnlyIfUnreleased) {
   for (const bool is_released : {true, false}) {
+    allow_single_copy = true;
     StartCluster(3);
     const Coflow coflow = StoreCoflow();
     cluster->RunFor(10s);

@@ -20,7 +20,8 @@ class ReusedIdTest : public QuorumTest, public testing::WithParamInterface<bool>
 };
 
 TEST_P(ReusedIdTest, BackupUndoesNoReleaseAfterEveryDiskWasReplaced) {
-  for (const size_t host_count : {3, 6}) {
+  // Of three hosts, the two witnesses of a removed one have no quorum once one disk is replaced.
+  for (const size_t host_count : {4, 6}) {
     for (const Duration absence : {Duration(0s), NodeOptions{}.copy_retention}) {
       for (const bool is_restored_first : {false, true}) {
         SCOPED_TRACE(testing::Message()
@@ -50,6 +51,27 @@ TEST_P(ReusedIdTest, BackupUndoesNoReleaseAfterEveryDiskWasReplaced) {
   }
 }
 
+TEST_P(ReusedIdTest, IdOfAHostWithTwoWitnessesNeedsRecoveryAfterADiskWasReplaced) {
+  StartCluster(3);
+  sender = 1;
+  const Coflow released = StoreCoflow();
+  cluster->RunFor(10s);
+  const Snapshots backup = TakeSnapshots({1});
+  ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
+  DrainAndRemoveHost(0, GetParam());
+  RestoreFiles(backup);
+  cluster->RunFor(30s);
+  // The backup has an unreleased flow, which matters unless its receiver is declared removed.
+  EXPECT_EQ(CountLaggingWitnesses() == 0, GetParam());
+  AddHosts({0});
+  ExpectUnavailableRead(released, "host 1 has another data directory");
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  const Coflow kept = StoreCoflow();
+  Restart(0);
+  EXPECT_TRUE(IsReadable(kept));
+  EXPECT_FALSE(IsReadable(released));
+}
+
 TEST_P(ReusedIdTest, NewHostCatchesUpAfterTheOldWitnessesHaveLeftUndeclared) {
   ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
   DrainAndRemoveHost(0, GetParam());
@@ -60,14 +82,15 @@ TEST_P(ReusedIdTest, NewHostCatchesUpAfterTheOldWitnessesHaveLeftUndeclared) {
   EXPECT_TRUE(IsReadable(StoreCoflow()));
 }
 
+// K930.
 TEST_P(ReusedIdTest, ClusterShrinksToOneHostAndGrowsAgain) {
+  allow_single_copy = true;
   for (const std::vector<HostId>& hosts : {std::vector<HostId>{1, 2}, {3, 2}}) {
     SCOPED_TRACE(hosts[0]);
     StartCluster(4);
     sender = hosts[0] == 1 ? 3 : 1;
     ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
     for (const HostId host : {HostId{0}, hosts[0], hosts[1]}) DrainAndRemoveHost(host, GetParam());
-    RemoveHosts(hosts);
     AddHosts({0});
     WaitForWitnesses();
     EXPECT_TRUE(IsReadable(StoreCoflow()));
@@ -124,42 +147,6 @@ TEST_F(QuorumTest, OneHostsDeclarationErasesNoFacts) {
     EXPECT_TRUE(IsReadable(first));
     EXPECT_TRUE(IsReadable(second));
   }
-}
-
-// Release 0.5.0 ignores each WitnessOpenFrame for an owner outside its cluster file.
-TEST_F(QuorumTest, DeputyThatNeedsAWitnessThatIgnoresItIsNotLagging) {
-  StartCluster(4);
-  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
-  cluster->RunFor(3s);
-  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    return datagram.destination != 3 ||
-           !HasFrame<WitnessOpenFrame>(datagram,
-                                       [](const auto& frame) { return frame.owner == 0; });
-  });
-  RemoveHosts({0});
-  Restart(1);
-  for (const HostId host : {2, 3}) Restart(host, /*wipe_disk=*/true);
-  cluster->RunFor(30s);
-  EXPECT_EQ(CountLaggingWitnesses(), 0U);
-}
-
-TEST_F(QuorumTest, RunningWitnessThatIgnoresARemovedOwnerIsNotLagging) {
-  StartCluster(4);
-  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
-  ASSERT_TRUE(DrainHost(0));
-  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    return datagram.destination != 3 ||
-           !HasFrame<WitnessOpenFrame>(datagram,
-                                       [](const auto& frame) { return frame.owner == 0; });
-  });
-  RemoveHosts({0});
-  cluster->RunFor(2s);
-  Restart(3, /*wipe_disk=*/true);
-  cluster->RunFor(30s);
-  EXPECT_EQ(CountLaggingWitnesses(), 0U);
-  GetHost(3).Kill();
-  cluster->RunFor(1s);
-  EXPECT_GT(CountLaggingWitnesses(), 0U);
 }
 
 TEST_P(ReusedIdTest, IdWithoutFactsCanBeReusedAfterItsWitnessesHaveLeftUndeclared) {

@@ -6,7 +6,7 @@ namespace coflow {
 namespace {
 
 constexpr Duration kWatermarkSaveInterval = 5s;
-constexpr size_t kMaxReplicaRecordCount = 4;
+constexpr size_t kMaxReplicaRecordCount = 2;
 
 Group GetFactGroup(HostId owner, const FactId& id) {
   return MakeGroup(id.key ^ ComputeFingerprint(owner, 0),

@@ -86,10 +86,12 @@ const FactTable* Witness::FindAbsentOwnerTable(HostId owner) const {
 }
 
 bool Witness::HasOwnerLeftWithoutFlows(HostId owner) const {
-  const auto replica = replicas_.find(owner);
-  return replica != replicas_.end() && replica->second.coordinator != owner &&
-         replica->second.session.id != 0 && replica->second.session.has_durable_watermark &&
-         HasLeftWithoutFlows(*services_.options.membership, owner, replica->second.table);
+  const auto found = replicas_.find(owner);
+  if (found == replicas_.end()) return false;
+  const Replica& replica = found->second;
+  if (replica.session.id == 0) return replica.was_discarded_without_flows;
+  return replica.coordinator != owner && replica.session.has_durable_watermark &&
+         HasLeftWithoutFlows(*services_.options.membership, owner, replica.table);
 }
 
 Duration Witness::ConvertTicks(int tick_count) const {
@@ -102,11 +104,12 @@ bool Witness::IsNeeded(const Replica& replica) {
   return !table.GetFacts().empty() || table.GetWatermark() != FactVersion{};
 }
 
-// The other voters have left the cluster too.
+// The other voters have left the cluster too, or a directory has been replaced.
 bool Witness::IsAbandoned(const Replica& replica) const {
-  return replica.deputy &&
-         replica.deputy->GetWitnessGroup().GetState() < CoordinatorState::kElected &&
-         services_.now > replica.takeover_time + ConvertTicks(WitnessTicks::kStall) &&
+  const bool lacks_quorum =
+      replica.deputy && replica.deputy->GetWitnessGroup().GetState() < CoordinatorState::kElected &&
+      services_.now > replica.takeover_time + ConvertTicks(WitnessTicks::kStall);
+  return (lacks_quorum || FindTable(replica.owner) == nullptr) &&
          HasLeftWithoutFlows(*services_.options.membership, replica.owner, replica.table);
 }
 
@@ -169,6 +172,8 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   RecordContact(replica, peer);
   replica.needs_review = false;
   replica.is_replaced = false;
+  replica.was_discarded_without_flows |=
+      !frame.needs_session && HasOwnerLeftWithoutFlows(frame.owner);
   replica.is_irreplaceable = frame.is_irreplaceable;
   // StartDiscard can have ended the session of a request whose response was lost.
   if (frame.request_id != replica.session.request_id ||
@@ -394,6 +399,7 @@ void Witness::HandleMembership() {
   for (auto& [owner, replica] : replicas_) {
     replica.table.DiscardUnreadableFacts();
     UpdateRemoval(replica);
+    replica.was_discarded_without_flows &= !membership.Contains(owner);
     replica.deputy ? replica.deputy->GetWitnessGroup().HandleMembership() : RequestReview(replica);
   }
 }

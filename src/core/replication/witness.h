@@ -58,7 +58,8 @@ class Witness {
   WitnessGroup* FindDeputyGroup(HostId owner);
   // The committed facts of an owner that has left the cluster file. Null except on its deputy.
   [[nodiscard]] const FactTable* FindAbsentOwnerTable(HostId owner) const;
-  // Whether a deputy has filled this host's replica of `owner`, and HasLeftWithoutFlows holds.
+  // Whether a deputy has filled this host's replica of `owner`, and HasLeftWithoutFlows holds
+  // or held when the replica was discarded.
   [[nodiscard]] bool HasOwnerLeftWithoutFlows(HostId owner) const;
   void AddGauges(NodeMetrics& metrics) const;
 
@@ -82,8 +83,9 @@ class Witness {
     Session session;
     // The last durable one from the owner itself, in this incarnation.
     FactVersion owner_watermark;
-    bool is_irreplaceable = false;  // See WitnessOpenFrame.
-    bool is_replaced = false;       // By a set that this host could not store.
+    bool is_irreplaceable = false;             // See WitnessOpenFrame.
+    bool is_replaced = false;                  // By a set that this host could not store.
+    bool was_discarded_without_flows = false;  // See HasOwnerLeftWithoutFlows.
     HostId coordinator;  // The host of the stored ballot, as far as this incarnation knows.
     Time contact_time;   // Of its last frame.
     std::optional<BootId> coordinator_boot_id;  // The sender of that frame.

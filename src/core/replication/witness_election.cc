@@ -6,9 +6,18 @@ namespace {
 
 // With ids of 24 bits, an epoch takes 8 bytes.
 constexpr HistoryId kMaxHistoryId = (1 << 24) - 1;
-// Every history that a release before 0.6.0 has started has the id 0. From this epoch on, a set
-// outranks those in the directories of all the others.
-constexpr uint64_t kMinEpochOfHistoryZero = uint64_t{1} << (kHistoryIdShift - 1);
+// Every history that a release before 0.6.0 has started has the id 0, and counts its epochs from 1.
+// From this epoch on, a set outranks those in the directories of all the others.
+constexpr int64_t kMinClockEpoch = int64_t{1} << 30;
+// Leaves room for 2^28 further elections in the history.
+constexpr int64_t kMaxClockEpoch = (int64_t{1} << kHistoryIdShift) - (1 << 28);
+
+// No quorum depends on this. It makes the epoch rise even after an undeclared rollback of several
+// disks, whose later watermarks would otherwise cover the facts that are written now.
+uint64_t GetClockEpoch(const NodeOptions& options, HistoryId history) {
+  return (uint64_t{history} << kHistoryIdShift) +
+         std::clamp(options.start_unix_seconds, history == 0 ? kMinClockEpoch : 0, kMaxClockEpoch);
+}
 
 }  // namespace
 
@@ -65,7 +74,7 @@ bool WitnessGroup::FinishSearch() {
     table_.ReplaceHistory(*set);
   }
   uint64_t& epoch = coordination_.ballot.epoch;
-  epoch = std::max(table_.GetBallot().epoch, set->GetHistory() == 0 ? kMinEpochOfHistoryZero : 0);
+  epoch = std::max(table_.GetBallot().epoch, GetClockEpoch(services_.options, set->GetHistory()));
   for (const auto& [host, response] : search.GetResponses()) {
     if (GetHistoryId(response.ballot.epoch) == set->GetHistory())
       epoch = std::max(epoch, response.ballot.epoch);
