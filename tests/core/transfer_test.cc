@@ -154,16 +154,12 @@ TEST_F(TransferTest, FullQuotaRefusesUntilTheRelease) {
 
 // A heartbeat stores no value, requests no sync and starts no scan.
 template <typename Message>
-bool IsHeartbeatOfHostZero(const SimulatedDatagram& datagram,
-                           [[maybe_unused]] const Message& frame) {
+bool IsHeartbeat([[maybe_unused]] const Message& frame) {
   if constexpr (std::is_same_v<Message, WitnessWriteFrame>) {
-    return datagram.source == 0 && !frame.sync_delay && frame.changes.size() == 1 &&
-           frame.changes.front().value.empty();
-  } else if constexpr (std::is_same_v<Message, WitnessOpenFrame>) {
-    return datagram.source == 0;
+    return !frame.sync_delay && frame.changes.size() == 1 && frame.changes.front().value.empty();
   } else {
-    return datagram.destination == 0 &&
-           (std::is_same_v<Message, WitnessStateFrame> || std::is_same_v<Message, WitnessAckFrame>);
+    return std::is_same_v<Message, WitnessOpenFrame> ||
+           std::is_same_v<Message, WitnessStateFrame> || std::is_same_v<Message, WitnessAckFrame>;
   }
 }
 
@@ -180,7 +176,7 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   std::vector<std::string> other_frames;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
     DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
-      if (!IsHeartbeatOfHostZero(datagram, frame))
+      if (!IsHeartbeat(frame))
         other_frames.push_back(FormatFrames(datagram.GetPlaintext()).front());
     });
     return true;
@@ -189,9 +185,10 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   const NodeMetrics metrics = cluster->SumMetrics();
   // Any traffic makes a port probe its queue now and then.
   EXPECT_THAT(other_frames, testing::Each(testing::StartsWith("QueueProbeFrame")));
-  EXPECT_LE(other_frames.size(), 2U);
-  // Host 0 has one exchange with each of its 7 voters every 3 s.
-  EXPECT_LE(metrics.control_datagrams_sent - datagram_count, 7U * 2 * 24 + 2);
+  EXPECT_LE(other_frames.size(), 2U * 8);
+  // Host 0 has one exchange with each of its 7 voters every 3 s, and the others every 15 s.
+  EXPECT_LE(metrics.control_datagrams_sent - datagram_count,
+            7U * 2 * (24 + 7 * 5) + other_frames.size());
   EXPECT_EQ(metrics.lead_coflows + metrics.inbound_coflows + metrics.outbound_coflows, 0U);
   EXPECT_EQ(metrics.own_facts + metrics.witness_facts, 0U);
   EXPECT_EQ(metrics.stored_bytes + metrics.copy_memory_bytes + metrics.granted_bytes, 0U);

@@ -97,6 +97,16 @@ TEST_F(DirectoryVoteTest, OwnerWithoutFactsAddsReplacedVotersAgain) {
   EXPECT_TRUE(IsReadable(StoreCoflow()));
 }
 
+TEST_F(DirectoryVoteTest, OwnerWithoutFactsReplacesLostVoters) {
+  StartCluster(12);
+  for (HostId host = 1; host <= 5; ++host) {
+    LoseHost(host);
+    cluster->RunFor(NodeOptions().host_loss_timeout);
+  }
+  Restart(0);
+  EXPECT_TRUE(IsReadable(StoreCoflow()));
+}
+
 // K19.
 TEST_F(DirectoryVoteTest, AssumeCurrentServesTheFlowsOfARestartedHost) {
   const Coflow coflow = StoreCoflow();

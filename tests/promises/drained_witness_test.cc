@@ -97,11 +97,15 @@ TEST_F(DrainedWitnessTest, UnfinishedDrainChangesNoQuorum) {
 }
 
 TEST_F(DrainedWitnessTest, HostThatCannotFinishItsDrainStillConfirmsCommits) {
-  const Coflow released = StoreCoflow();
-  GetHost(1).Kill();
-  cluster->RunFor(15s);
-  EXPECT_FALSE(DrainHost(2));
-  EXPECT_EQ(ReleaseCoflow(released), std::nullopt);
+  for (const Duration delay : {0s, 15s}) {
+    SCOPED_TRACE(delay / 1s);
+    SetUp();
+    const Coflow released = StoreCoflow();
+    GetHost(1).Kill();
+    cluster->RunFor(delay);
+    EXPECT_FALSE(DrainHost(2));
+    EXPECT_EQ(ReleaseCoflow(released), std::nullopt);
+  }
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ TEST_F(QuorumTest, RestoredBytesOfAForgottenReleaseAreFreedSoon) {
   const auto backup = GetHost(0).GetFileSystem().TakeSnapshot();
   ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
   cluster->RunFor(100s);
-  RestoreReceiver(backup);
+  RestoreFiles({{0, backup}});
   cluster->RunFor(30s);
   EXPECT_FALSE(IsReadable(coflow));
   EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
@@ -28,7 +28,7 @@ TEST_F(QuorumTest, RestoredCopyForAnOmittedReceiverIsRequiredOnlyIfUnreleased) {
     if (is_released) {
       ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
     }
-    ASSERT_TRUE(DrainHost(0));
+    ASSERT_EQ(DrainHost(0), is_released);
     LoseHost(0);
     cluster->OmitMembers({0});
     cluster->RunFor(30s);

@@ -148,7 +148,7 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
     return MakeError(ErrorCode::kResourceExhausted, "host {} cannot write to its disk: {}", host,
                      error->message);
   }
-  if (search.GetSets().empty()) {
+  if (search.GetSets().empty() && !group_.GetWitnessSet().Exists()) {
     return MakeError(ErrorCode::kUnavailable, "no responding host has facts to recover; {}",
                      group_.Diagnose().message);
   }

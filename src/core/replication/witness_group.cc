@@ -9,6 +9,10 @@ bool ContainsHost(const std::vector<HostId>& hosts, HostId host) {
   return std::ranges::count(hosts, host) > 0;
 }
 
+Time GetIdleHeartbeatTime(const NodeServices& services) {
+  return services.now + WitnessTicks::kIdleHeartbeat * GetWitnessTickInterval(services.options);
+}
+
 }  // namespace
 
 bool NeedsHeartbeats(const FactTable& table, const WitnessSet& set) {
@@ -21,13 +25,14 @@ WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Pee
       table_(table),
       delegate_(delegate),
       coordination_{services, transmitter, peers, log, owner, table},
+      idle_heartbeat_time_(GetIdleHeartbeatTime(services)),
       stall_time_(services.now),
       update_timer_(services.timers, [this] { Update(); }),
       tick_timer_(services.timers, [this] { HandleTick(); }) {}
 
 void WitnessGroup::StartHeartbeats() {
-  if (!tick_timer_.IsSet() && state_ != CoordinatorState::kResigned)
-    tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
+  if (state_ != CoordinatorState::kResigned)
+    tick_timer_.SetIfEarlier(services_.now + GetWitnessTickInterval(services_.options));
 }
 
 bool WitnessGroup::IsEligible(HostId host) const {
@@ -194,7 +199,8 @@ size_t WitnessGroup::GetMinWitnessCount() const {
 }
 
 // A witness that nobody can replace stays if it is lost, because it may return. Draining hosts fill
-// the set until their last step, so that an unfinished drain changes no quorum.
+// the set until their last step, so that an unfinished drain changes no quorum, and that step waits
+// while another witness is lost.
 Voters WitnessGroup::ChooseVoters() const {
   const WitnessSet& set = GetWitnessSet();
   Voters voters;
@@ -206,10 +212,14 @@ Voters WitnessGroup::ChooseVoters() const {
       voters.spares.push_back(link.host);
     }
   }
+  const bool has_lost_witness = std::ranges::any_of(links_, [&](const WitnessLink& link) {
+    return IsLost(link) && !link.is_leaving && IsWitness(set, link.host);
+  });
   for (const bool is_witness : {true, false}) {
     for (const WitnessLink& link : links_) {
       if (voters.witnesses.size() < kWitnessCount && IsWitness(set, link.host) == is_witness &&
-          !link.is_leaving && (IsLost(link) ? is_witness : link.is_draining)) {
+          (!link.is_leaving || (is_witness && has_lost_witness)) &&
+          (IsLost(link) ? is_witness : link.is_draining)) {
         voters.witnesses.push_back(link.host);
       }
     }
@@ -384,8 +394,11 @@ void WitnessGroup::HandleIncarnation(HostId peer, bool has_restarted) {
 // A witness's heartbeat is an empty change, so it also finds one that runs but cannot write.
 void WitnessGroup::HandleTick() {
   const bool is_ready = state_ == CoordinatorState::kElected && delegate_.HasCompleteTable();
-  const bool is_monitoring = !is_ready || NeedsHeartbeats(table_, GetWitnessSet());
-  const bool needs_heartbeat = is_monitoring && ++tick_count_ % WitnessTicks::kHeartbeat == 0;
+  const bool is_monitoring =
+      !is_ready || NeedsHeartbeats(table_, GetWitnessSet()) || GetWitnessSet().next || IsStalled();
+  const bool needs_heartbeat = is_monitoring ? ++tick_count_ % WitnessTicks::kHeartbeat == 0
+                                             : IsOwner() && services_.now >= idle_heartbeat_time_;
+  if (needs_heartbeat || is_monitoring) idle_heartbeat_time_ = GetIdleHeartbeatTime(services_);
   const bool has_quorum = HasQuorum(Quorum::kWrite, GetWitnesses(), [&](HostId host) {
     const WitnessLink* link = FindLink(host);
     return link != nullptr && link->silent_tick_count + link->IsWaiting() < WitnessTicks::kStall;
@@ -398,7 +411,7 @@ void WitnessGroup::HandleTick() {
   if (is_ready && !GetWitnessSet().next && GetErasedVersion() > GetWitnessSet().erased_version) {
     ProposeSet(GetWitnessSet().current, std::nullopt);
   }
-  bool is_active = is_monitoring;
+  bool is_active = is_monitoring || needs_heartbeat;
   for (WitnessLink& link : links_) {
     if (link.IsWaiting()) {
       is_active |= !IsLost(link);
@@ -421,6 +434,7 @@ void WitnessGroup::HandleTick() {
     return Resign();
   } else {
     std::ranges::for_each(links_, &WitnessLink::StopRetries);
+    if (!links_.empty()) tick_timer_.SetIfEarlier(idle_heartbeat_time_);
   }
   Update();
 }

@@ -65,7 +65,7 @@ class WitnessGroup {
 
   // Call once the table is restored.
   void Start();
-  // Monitors the voters, until they are up to date or, see NeedsHeartbeats, for good.
+  // Monitors the voters at every tick, until they are up to date or, see NeedsHeartbeats, for good.
   void StartHeartbeats();
   // A coflow waits for a commit, so requests for a session should not wait for their backoff.
   void RepeatRequests();
@@ -219,6 +219,7 @@ class WitnessGroup {
   uint64_t epoch_ = 0;
   int loss_tick_count_ = WitnessTicks::kLoss;
   uint64_t tick_count_ = 0;
+  Time idle_heartbeat_time_;
   Time stall_time_;
   Time next_repeat_time_;
   std::vector<HostId> former_witnesses_;  // See RequestClocks.
