@@ -14,7 +14,9 @@ std::string DescribeDaemon(const nlohmann::json& info) {
   if (!info.at("write_error").is_null()) {
     state += "; cannot write: " + info.at("write_error").get<std::string>();
   }
-  if (info.contains("fencing_error")) state += "; " + info.at("fencing_error").get<std::string>();
+  const std::string problem =
+      info.value("fencing_error", info.value("/history/message"_json_pointer, ""));
+  if (!problem.empty()) state += "; " + problem;
   return FormatTable(
       {{"host", fmt::format("{} (id {}), {}", info.at("host_name").get<std::string>(),
                             info.at("host_id").get<int>(), state)},

@@ -20,7 +20,9 @@ Finding CheckHistory(const nlohmann::json& history) {
         "Start the silent hosts. Run `coflow init` if this host has never run, or `coflow recover` "
         "if it has and they will not return.";
   } else if (state == "needs_second_host") {
-    finding.remedy = "Add a host with a data directory, or set allow_single_copy and restart.";
+    finding.severity = Severity::kWarning;
+    finding.remedy =
+        "Gathers work. For stored coflows, add a host, or set allow_single_copy and restart.";
   } else if (state == "needs_recovery") {
     finding.remedy = "Start the missing hosts. If their disks are lost, run `coflow recover`.";
   } else if (state == "conflicting") {
@@ -41,20 +43,22 @@ Finding CheckDirectoryId(const nlohmann::json& info) {
 Finding CheckQuarantine(const nlohmann::json& node) {
   const auto count = node.value<uint64_t>("quarantined_coflows", 0);
   if (count == 0) return {"quarantine", Severity::kOk, "no coflow is quarantined"};
-  return {"quarantine", Severity::kWarning,
-          fmt::format("{} coflows may have been released, so a Read gives outcome_unknown", count),
-          "Have their jobs read them with allow_unknown_status or release them, or run `coflow "
-          "recover --assume-current`."};
+  return {
+      "quarantine", Severity::kWarning,
+      fmt::format("Read gives outcome_unknown for {} of the coflows, which may have been released",
+                  count),
+      "Have their jobs read them with allow_unknown_status or release them, or run `coflow "
+      "recover --assume-current`."};
 }
 
 Finding CheckOrphans(const nlohmann::json& node) {
   const auto count = node.at("orphaned_flows").get<uint64_t>();
   if (count == 0) return {"orphans", Severity::kOk, "no flow is orphaned"};
-  return {"orphans", Severity::kWarning,
-          fmt::format("{} flows with {} bytes have no manifest, and are erased after "
-                      "orphan_retention",
-                      count, node.at("orphaned_bytes").get<uint64_t>()),
-          "See `coflow orphans list`, then `coflow orphans export` or `coflow orphans prune`."};
+  return {
+      "orphans", Severity::kWarning,
+      fmt::format("orphan_retention will erase {} of the flows ({} bytes), for lack of a manifest",
+                  count, node.at("orphaned_bytes").get<uint64_t>()),
+      "See `coflow orphans list`, then `coflow orphans export` or `coflow orphans prune`."};
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ struct MetricsSnapshot {
   IterationMeter iterations;
   std::vector<ServiceReport> services;
   bool has_pending_repairs = false;  // unrepaired_flows or lagging_witnesses is not 0.
+  std::string health_notes;          // Follows "ok" or the problem.
 };
 
 // The metrics of one service, in the section "service".

@@ -52,8 +52,9 @@ std::string BuildHttpResponse(const std::string& header, const MetricsSource& so
   const std::optional<MetricsSnapshot> snapshot = source(/*confirms_peers=*/false);
   const std::optional<std::string> problem =
       snapshot ? snapshot->health_problem : "the event loop does not answer";
-  return FormatHttpResponse(problem ? "503 Service Unavailable" : "200 OK",
-                            problem.value_or("ok") + '\n', includes_body);
+  return FormatHttpResponse(
+      problem ? "503 Service Unavailable" : "200 OK",
+      problem.value_or("ok") + (snapshot ? snapshot->health_notes : "") + '\n', includes_body);
 }
 
 class HttpConnection {

@@ -194,7 +194,8 @@ Result<> NodeRuntime::StartMetrics() {
       if (const auto error = node_->GetFencingError()) problem = error->message;
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(), std::move(problem),
                           iterations_, node_->ListServices(),
-                          node.unrepaired_flows + node.lagging_witnesses > 0});
+                          node.unrepaired_flows + node.lagging_witnesses > 0,
+                          DescribePendingDecisions(node)});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
     return is_ready ? std::optional(future.get()) : std::nullopt;

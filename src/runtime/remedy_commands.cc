@@ -108,9 +108,19 @@ nlohmann::json DescribeHistory(const HistoryStatus& status) {
 }
 
 std::optional<std::string> FindHistoryProblem(const HistoryStatus& status) {
-  if (status.state == HistoryState::kReady || status.state == HistoryState::kStarting)
+  if (status.state == HistoryState::kReady || status.state == HistoryState::kStarting ||
+      status.state == HistoryState::kNeedsSecondHost)
     return std::nullopt;
   return status.message;
+}
+
+std::string DescribePendingDecisions(const NodeMetrics& metrics) {
+  std::string text;
+  if (metrics.quarantined_coflows > 0)
+    text += fmt::format("; quarantined coflows: {}", metrics.quarantined_coflows);
+  if (metrics.orphaned_flows > 0)
+    text += fmt::format("; orphaned flows: {}", metrics.orphaned_flows);
+  return text;
 }
 
 }  // namespace coflow

@@ -23,7 +23,10 @@ nlohmann::json PruneOrphans(Node& node, const nlohmann::json& arguments);
 
 // The "history" of AdminCommand::kGetInfo.
 nlohmann::json DescribeHistory(const HistoryStatus& status);
-// The cause and the remedy, if the host waits for absent hosts or for an operator.
+// The cause and the remedy, if the host waits for absent hosts or for an operator. The lack of a
+// second host is no problem, because a single host may be meant only for gathers.
 std::optional<std::string> FindHistoryProblem(const HistoryStatus& status);
+// The data that awaits an operator's decision, each item after "; ". Empty if there is none.
+std::string DescribePendingDecisions(const NodeMetrics& metrics);
 
 }  // namespace coflow

@@ -88,6 +88,7 @@ TEST_F(CliRemedyTest, RecoverResumesAHostThatInitRefuses) {
               FailsWith(ExitCode::kUnavailable, "coflow recover"));
   EXPECT_THAT(GetFinding(0, "history"),
               testing::AllOf(testing::StartsWith("failure"), HasSubstr("coflow recover")));
+  EXPECT_THAT(RunOn(0, {"status"}).output, HasSubstr("coflow recover"));
   EXPECT_THAT(RunOn(0, {"init"}), ExitsWith(ExitCode::kConflict));
 
   const nlohmann::json summary = RunOn(0, {"recover", "--json"}).ParseJson();
@@ -159,6 +160,21 @@ TEST_F(CliRemedyTest, DrainOfTheLastWitnessFails) {
   EXPECT_THAT(RunOn(1, {"drain"}), FailsWith(ExitCode::kConflict, "last witness of host 0"));
   EXPECT_THAT(RunOn(1, {"undrain"}), Succeeds());
   ExpectFlow(spec, "bytes");
+}
+
+TEST_F(CliRemedyTest, SingleHostNeedsAllowSingleCopyOnlyForNewCoflows) {
+  cluster_ = LocalCluster::Start({.host_count = 1, .daemon_path = COFLOWD_PATH}).value();
+  const std::string spec = OpenOn(0, {});
+  EXPECT_THAT(StartSend(0, spec, 0, "bytes").Wait(), Succeeds());
+  ClusterConfig config = LoadClusterConfig(cluster_->GetClusterFile()).value();
+  config.node.allow_single_copy = false;
+  ASSERT_TRUE(SaveClusterConfig(config, cluster_->GetClusterFile()));
+  cluster_->StopHost(0);
+  StartHosts({0});
+  ExpectFlow(spec, "bytes");
+  EXPECT_THAT(RunOn(0, {"open"}), FailsWith(ExitCode::kUnavailable, "allow_single_copy"));
+  EXPECT_THAT(GetFinding(0, "history"),
+              testing::AllOf(testing::StartsWith("warning"), HasSubstr("allow_single_copy")));
 }
 
 // host1 holds the copies of three coflows whose receiver, host2, has been removed.

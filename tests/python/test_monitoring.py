@@ -128,7 +128,10 @@ def test_health_fails_while_the_host_is_draining(fetch_page, run_cli):
     assert fetch_page("/other")[0] == 404
 
 
-def test_health_fails_until_a_host_without_a_quorum_is_recovered(cluster, fetch_page, run_cli):
+def test_health_fails_until_a_host_without_a_quorum_is_recovered(
+    cluster, fetch_page, run_cli, lead, senders
+):
+    store_flow(lead, senders[0], b"bytes")
     for host in (0, 2):
         cluster.kill_host(host)
     (cluster.get_data_directory(0) / "directory_id").unlink()
@@ -137,6 +140,8 @@ def test_health_fails_until_a_host_without_a_quorum_is_recovered(cluster, fetch_
     assert fetch_page("/health")[0] == 503
     assert "\ncoflow_needs_recovery 1\n" in fetch_page("/metrics")[1]
     run_cli("recover")
+    wait_until(lambda: fetch_page("/health") == (200, "ok; quarantined coflows: 1\n"))
+    run_cli("recover", "--assume-current")
     wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
 
 

@@ -41,9 +41,11 @@ HistoryStatus FactLog::GetHistoryStatus() const {
        services_.now - services_.options.outcome_timeout >= group_.GetStallTime())) {
     return status;
   }
-  if (IsCaughtUp()) return {};
-  return {
-      HistoryState::kStarting, {}, fmt::format("host {} is catching up", services_.options.host)};
+  const HostId host = services_.options.host;
+  if (!IsCaughtUp())
+    return {HistoryState::kStarting, {}, fmt::format("host {} is catching up", host)};
+  if (services_.options.allow_single_copy || !group_.IsOnlyStoringHost()) return {};
+  return {HistoryState::kNeedsSecondHost, {}, DescribeSingleCopy(host)};
 }
 
 // The catch-up ends with the history's first durable watermark.
