@@ -60,9 +60,6 @@ class Membership:
         settings, *entries = source.read_text().split("[[hosts]]")
         if "key_file" not in tomllib.loads(settings):
             settings = f'key_file = "{source.resolve().with_name("cluster.key")}"\n{settings}'
-        if any(change.kind == "add" for change in self.changes):
-            # The setting must not cover a host that is added later.
-            settings = re.sub(r"(?m)^last_initial_host_id\b.*\n", "", settings)
         members = self.list_members(now)
         entries = [entry for entry in entries if tomllib.loads(entry)["id"] in members]
         temporary = destination.with_suffix(".new")

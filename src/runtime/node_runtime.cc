@@ -154,6 +154,8 @@ Result<> NodeRuntime::OpenNetwork() {
   node_options->boot_id = boot_id_;
   if (store_) node_options->directory_id = store_->GetDirectoryId();
   node_options->clock_id = ComputeClockId(boot_id_);
+  node_options->start_unix_seconds =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
   node_options->socket_buffer_bytes = link_->GetReceiveCapacity();
   policy_ = CreateDeadlinePolicy();
   now_ = Clock::now();

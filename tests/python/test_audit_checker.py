@@ -223,12 +223,11 @@ def test_cluster_file_and_host_lists_follow_the_changes(tmp_path: pathlib.Path) 
     membership = Membership(3, 100, changes)
     source, destination = tmp_path / "cluster.toml", tmp_path / "host0.toml"
     entries = "".join(f"[[hosts]]\nid = {host}\n" for host in range(3))
-    source.write_text(f"last_initial_host_id = 2\n{entries}")
+    source.write_text(entries)
     for now, expected_ids in ((105, [0, 1]), (125, [0, 1, 2]), (135, [0, 2])):
         membership.write_cluster_file(source, destination, now)
         settings = tomllib.loads(destination.read_text())
         assert [host["id"] for host in settings["hosts"]] == expected_ids
-        assert "last_initial_host_id" not in settings
     assert membership.list_active_hosts(115) == [0, 1, 2]
     assert membership.list_storage_hosts(115) == [0, 2]
     assert membership.list_active_hosts(125) == [0, 2]
