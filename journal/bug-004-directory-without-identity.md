@@ -1,8 +1,6 @@
 # K4: At the upgrade from 0.3.0, a host can adopt another's data directory
 
-Status: partly fixed
-
-Remaining: A host that is upgraded on another's directory of 0.3.0 serves its flows if that host led no coflow and no sender with a copy responds
+Status: fixed
 
 **Found by** the project, as a limit in [data-directory.md](data-directory.md).
 
@@ -18,13 +16,13 @@ Otherwise the senders decide, since their copies name each flow's receiver. A se
 receiver's flow. That host then quarantines all coflows of the directory: their `Read` fails with `data_loss`, and `allow_unknown_status` returns
 the bytes. The first `Read`s wait up to twice `outcome_timeout` for a sender.
 
-**What remains** The directory of a host that led no coflow has the same bytes whichever host received its flows. If every
-sender is silent or has lost its copies, the run equals an ordinary upgrade with a lost sender, where P1 requires the `Read` to succeed. So no
-check can refuse it.
+If every sender is silent or has lost its copies, the run equals an ordinary upgrade with a lost sender, and 0.6.0 served the flows. They are now converted as
+quarantined, and a sender's confirmation lifts that, however late. Without one, `Read` fails with `outcome_unknown`, and `allow_unknown_status` or
+`coflow recover --assume-current` gives the bytes.
 
 **Cost** Disk format 5, which 0.5.0 refuses. The first `Read` after an upgrade from 0.3.0 can take 4 s longer.
 
 **Tests** `DiskFailureTest.LogOfAnotherHostIsRefused`, `test_another_hosts_directory_is_refused`,
 `test_another_hosts_directory_without_an_identity_is_refused`, `ConversionTest.FlowsInAnotherHostsDirectoryAreNotReadAsComplete` and
-`ConversionTest.OwnDirectoryReplacesTheFlowsOfAnotherHost`. `operations/upgrade_adopts_swapped_directory` holds;
-`tests/reproductions/operations/upgrade_adopts_directory_without_senders.py` shows what remains, and is expected to fail.
+`ConversionTest.DirectoryThatNoSenderConfirmsIsQuarantined`. Scripts: `operations/upgrade_adopts_swapped_directory` and
+`operations/upgrade_adopts_directory_without_senders`.

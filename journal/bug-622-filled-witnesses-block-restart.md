@@ -9,6 +9,8 @@ Severity: other
 
 **Cause.** The host needs its witnesses' synced votes to tell its disk from an old one. The headroom is only free space, so another process can take it.
 
+Release 0.5.0 kept no headroom, so hosts that it has filled are in this state after their upgrade. `store/upgrade_of_two_full_hosts` shows that 1 MiB of free space ends it.
+
 **No fix was built.** A vote that is not synced would let two daemons of one host commit. The log's allocated reserve could hold a few votes,
 but they would have to overtake blocked records, and the core counts only a prefix of the log as durable.
 

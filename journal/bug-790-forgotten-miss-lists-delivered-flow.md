@@ -1,6 +1,6 @@
 # K790: After `retry_period`, a `Read` of a missed coflow can list a delivered and released flow as missing
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run check of clients' histories.
@@ -10,7 +10,11 @@ instead of failing with `outcome_unknown` (S8, A2).
 
 **Cause.** The receiver cannot tell a flow that never arrived from one that it has forgotten.
 
-**What failed.** Failing a `Read` that finds no holding near or after `retry_period` past the deadline changed neither the script nor a simulator test of it.
-Why that check did not apply is undiagnosed; the `Read`'s own query of the lead may create a new holding.
+**Fix.** A flow is missing only if the receiver has a record of the coflow, if it is the lead and its `late_flows` names the flow, or if the lead has placed
+the deadline less than half of `retry_period` ago, so that a release would still be recorded. Otherwise `Read` fails with `outcome_unknown`.
+A holding that an old disk has brought back without facts is no record.
 
-**Tests.** `history/forgotten_miss_reports_delivered_flow_as_missing`, expected to fail.
+**What failed.** An earlier attempt also compared the time with the deadline, and changed nothing. A new view estimates the deadline as a whole timeout from now,
+which is the likely cause; the fix uses the lower bound that only the lead's response sets.
+
+**Tests.** `MissingFlowTest`. Script: `history/forgotten_miss_reports_delivered_flow_as_missing`.

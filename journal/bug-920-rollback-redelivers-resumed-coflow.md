@@ -1,9 +1,7 @@
 # K920: A coflow that completes on both sides of a rollback to 0.3.0 is delivered again after its release
 
-Status: partly fixed
+Status: fixed
 Severity: wrong answer
-
-Remaining: The release is still undone if 0.4.0 or 0.5.0 made the first upgrade, or if the receiver is rolled back to a directory that stays shorter than the converted one
 
 **Found by** a reading of the code in the independent, model-run test of the store, and then shown on daemons.
 
@@ -13,7 +11,10 @@ and is released. Once 0.3.0 has expired its tombstone, the next upgrade delivers
 **Cause.** The fix of K721 quarantined only facts that a conversion had written. A coflow that was still open at the upgrade writes its
 facts itself.
 
-**Fix.** A holding from a log of 0.3.0 keeps the sequence of its first record even if it was not sealed. One without such a record notes
+**Fix.** Rollbacks are no longer supported. A host that has had facts refuses a directory that 0.3.0 or an earlier release wrote last, unless it is an unchanged copy of
+the converted one; see [recovered-coflows.md](recovered-coflows.md#migration).
+
+**The fix of 0.6.0.** A holding from a log of 0.3.0 keeps the sequence of its first record even if it was not sealed. One without such a record notes
 that its lead has resumed the coflow, as it has for each that 0.3.0 opened. It is quarantined if a log of 0.3.0 lacks it and is longer than
 every converted one.
 
@@ -33,6 +34,4 @@ a log that lacks the coflow, and witnesses with its unreleased success. So has a
 Only the length of the converted log separates the two, and 0.4.0 and 0.5.0 did not record it. A rollback that includes the witnesses could perhaps be recognized by their
 lack of facts; that was not tried.
 
-**Tests.** `ConversionTest.ResumedCoflowThatALaterLogLacksMayHaveBeenReleased` fails without the fix. Script:
-`store/upgrade_redelivers_resumed_coflow`.
-`store/upgrade_redelivers_coflow_of_previous_release` is expected to fail.
+**Tests.** `ConversionTest.RolledBackDirectoryIsRefusedUntilTheUpgradedOneReturns`. Script: `store/upgrade_redelivers_coflow_of_previous_release`.

@@ -174,7 +174,8 @@ TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrad
   InstallCopies(first);
   RunAllHosts(10s);
   EXPECT_FALSE(IsReadable(first));
-  EXPECT_EQ(cluster->SumMetrics().held_copies, 0U);
+  // No host has a record of the release.
+  EXPECT_EQ(cluster->SumMetrics().orphaned_flows, 2U);
   InstallLog(0, MakeReceiverLog({first}));
   RunAllHosts(5s);
   EXPECT_FALSE(IsReadable(first));
@@ -285,6 +286,8 @@ TEST_F(ConversionTest, DirectoryThatNoSenderConfirmsIsQuarantined) {
     EXPECT_EQ(GetHost(3).GetMetrics().quarantined_coflows, 1U);
     Restart(3);
   }
+  ASSERT_TRUE(RecoverHistory(3, /*assume_current=*/true));
+  EXPECT_THAT(ReadVerified(first, 3, kFlowBytes), testing::ElementsAre(0, 1));
 }
 
 TEST_F(ConversionTest, LateConfirmationOfASenderEndsTheQuarantine) {

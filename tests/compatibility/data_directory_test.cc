@@ -108,6 +108,15 @@ class ReleasedDataDirectoryTest : public ScenarioTest, public testing::WithParam
                 ElementsAre(Pair(0, 0), Pair(1, 70'000), Pair(2, 1'100'000)));
     EXPECT_THAT(ReadFlows(0, "retried"), ElementsAre(Pair(0, 100), Pair(1, 200)));
   }
+  // From 0.4.0 on, host 0 has the witness sets of the other hosts, which have both lost their
+  // votes.
+  void RecoverEmptyHosts() {
+    cluster->RunFor(3s);
+    if (std::string_view(GetParam().version) < "0.4.0") return;
+    EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{LoadSpec("sent")})), ErrorCode::kUnavailable);
+    for (const HostId host : {1, 2})
+      ASSERT_TRUE(IsOk(RecoverHistory(host, /*assume_current=*/true)));
+  }
   std::vector<Status> QueryStatus(const std::string& name) {
     return GetStatuses(GetHost(0).Submit(StatusRequest{LoadSpec(name)}));
   }
@@ -189,6 +198,7 @@ TEST_P(ReleasedDataDirectoryTest, NewFactsBeforeTheFirstCatchUpDoNotPreventTheCo
 
 // Host 0's disk has the copy for host 1, and from 0.4.0 on also its manifest.
 TEST_P(ReleasedDataDirectoryTest, DiskThatIsLostDuringTheUpgradeIsRebuiltOrNotCalledReleased) {
+  RecoverEmptyHosts();
   cluster->RunFor(30s);
   EXPECT_THAT(ReadFlows(1, "sent"), ElementsAre(Pair(0, 5000)));
   for (const auto& [host, name] : {std::pair(1, "complete"), {2, "sent"}, {2, "complete"}}) {
@@ -198,6 +208,7 @@ TEST_P(ReleasedDataDirectoryTest, DiskThatIsLostDuringTheUpgradeIsRebuiltOrNotCa
 }
 
 TEST_P(ReleasedDataDirectoryTest, RestoringAHolderDoesNotUndoARelease) {
+  RecoverEmptyHosts();
   cluster->RunFor(3s);
   ASSERT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{LoadSpec("sent")})), std::nullopt);
   cluster->RunFor(90s);

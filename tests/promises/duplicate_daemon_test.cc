@@ -1,4 +1,6 @@
 // Two machines run a daemon with the id of host 0, in turns.
+#include <random>
+
 #include "promises/quorum_fixture.h"
 
 namespace coflow {
@@ -134,6 +136,49 @@ TEST_F(DuplicateDaemonTest, AttemptOfAReplacedDaemonIsNotAccepted) {
       Restart(0);
       EXPECT_EQ(GetError(send), std::nullopt);
       EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), std::nullopt);
+    }
+  }
+}
+
+TEST_F(DuplicateDaemonTest, ReplacedDaemonDoesNotDenyACoflowOfItsReplacement) {
+  StoreCoflow();
+  cluster->RunFor(10s);
+  GetHost(0).SwapMachine();
+  StartHosts({0});
+  cluster->RunFor(100ms);
+  const Coflow coflow = Launch(4, {.timeout = 900ms, .flows = {{0, 0, sender}}}, kFlowBytes);
+  ASSERT_EQ(GetError(coflow.sends[0]), std::nullopt);
+  GetHost(0).SwapMachine();
+  ExpectUnavailableRead(coflow, "another daemon");
+}
+
+TEST_F(DuplicateDaemonTest, RandomOverlapsLoseNoFlow) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    StartCluster(6);
+    std::vector<Coflow> coflows{StoreCoflow()};
+    GetHost(0).SwapMachine();
+    StartHosts({0});
+    for (int step = 0; step < 30; ++step) {
+      const Duration timeout = random() % 2 == 0 ? 900ms : 20s;
+      coflows.push_back(Launch(random() % 2 == 0 ? 0 : 4,
+                               {.timeout = timeout, .flows = {{0, 0, sender}}}, kFlowBytes));
+      cluster->RunFor(Duration(100us) * (1 << random() % 14));
+      if (random() % 3 == 0) GetHost(0).SwapMachine();
+      if (random() % 10 == 0) Restart(0);
+    }
+    GetHost(0).Kill();
+    GetHost(0).SwapMachine();
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      Restart(0);
+      cluster->RunFor(40s);
+      for (const Coflow& coflow : coflows) {
+        if (GetError(coflow.sends[0]) == std::nullopt) {
+          EXPECT_TRUE(IsReadable(coflow)) << coflow.spec.id;
+        }
+      }
+      EXPECT_EQ(GetHost(0).GetMetrics().flows_lost, 0U);
     }
   }
 }

@@ -152,12 +152,32 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   if (holding != nullptr && !has_ended && view.GetState() == ViewState::kFinished)
     return std::nullopt;
   if (operation.kind >= Kind::kRelease) return AdvanceRelease(handle, operation);
+  // A daemon that has replaced this one unnoticed can have received the flows.
+  if (holding == nullptr && view.GetOutcome().IsSuccess() && view.GetFlowCount() != 0U &&
+      !view.spec.recomputable && AwaitsConfirmation(handle, operation)) {
+    return std::nullopt;
+  }
+  if (auto error = facts_.GetFencingError()) return std::move(*error);
   if (holding != nullptr && owner_check_.DefersRead(*holding)) return std::nullopt;
   if (holding != nullptr && holding->state == HoldingState::kSealed) {
     if (!std::exchange(operation.has_searched_outcome, true)) outcome_search_.StartSearch(*holding);
     if (outcome_search_.IsSearching(view.key)) return std::nullopt;
   }
   return AdvanceRead(operation);
+}
+
+bool Readers::AwaitsConfirmation(RequestHandle handle, Operation& operation) {
+  if (operation.confirmation_expiry == kNever) {
+    operation.confirmation_expiry = services_.now + services_.options.outcome_timeout;
+    facts_.ConfirmCurrent([this, handle, key = operation.view->key] {
+      if (Operation* waiting = operations_.Find(key, handle))
+        waiting->confirmation_expiry = services_.now;
+      NoteChange(key);
+    });
+  }
+  if (services_.now >= operation.confirmation_expiry) return false;
+  operation.timer.Set(operation.confirmation_expiry);
+  return true;
 }
 
 // Only an entry of the manifest can record the release of a single flow.

@@ -52,8 +52,9 @@ class Readers {
     bool is_committing = false;
     Time reply_time = kNever;  // Of a lazy release that is committed.
     bool has_searched_outcome = false;
-    size_t missing_count = 0;  // In the manifest, when a read last waited for a flow.
-    Time expiry = kNever;      // Of the current wait.
+    size_t missing_count = 0;           // In the manifest, when a read last waited for a flow.
+    Time expiry = kNever;               // Of the current wait.
+    Time confirmation_expiry = kNever;  // See AwaitsConfirmation.
     Timer timer;
   };
 
@@ -68,6 +69,8 @@ class Readers {
   [[nodiscard]] NodeReply ReadUnrecordedFlows(Operation& operation) const;
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;
+  // Starts one FactLog::ConfirmCurrent. Returns false once that has succeeded or timed out.
+  bool AwaitsConfirmation(RequestHandle handle, Operation& operation);
   // The host that may yet return an absent flow.
   [[nodiscard]] std::optional<HostId> FindSource(const ManifestFlow& flow) const;
   // Whether this host still has bytes of the absent flow that are not known to be damaged.
