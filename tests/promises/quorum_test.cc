@@ -415,32 +415,39 @@ TEST_F(QuorumTest, DrainOfAReceiverWaitsUntilEveryWitnessHasItsReleases) {
 }
 
 TEST_F(QuorumTest, RestoredVoterOfARemovedHostDoesNotOverruleTheNewHostWithItsId) {
-  StartCluster(3);
-  for (int start_count = 0; start_count < 4; ++start_count) {
-    Restart(0);
-    cluster->RunFor(1s);
-  }
-  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
-  cluster->RunFor(70s);
-  const auto snapshot = GetHost(1).GetFileSystem().TakeSnapshot();
-  RemoveHosts({0});
-  for (const HostId host : {1, 2}) {
+  for (const auto& [is_declared, is_running] :
+       {std::pair(true, true), {true, false}, {false, true}}) {
+    SCOPED_TRACE(testing::Message() << is_declared << " " << is_running);
+    StartCluster(3);
+    for (int start_count = 0; start_count < 4; ++start_count) {
+      Restart(0);
+      cluster->RunFor(1s);
+    }
+    ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+    cluster->RunFor(70s);
+    const Snapshots backup = TakeSnapshots({1});
+    RemoveHosts({0});
+    for (const HostId host : {1, 2}) {
+      cluster->RunFor(5s);
+      Restart(host, /*wipe_disk=*/true);
+    }
+    AddHosts({0});
+    cluster->RunFor(2s);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(2s);
+    if (!is_running) GetHost(0).Kill();
+    is_declared ? RestoreFiles(backup) : RestoreSnapshots(backup);
+    if (!is_running) StartHosts({0});
     cluster->RunFor(5s);
-    Restart(host, /*wipe_disk=*/true);
+    if (!is_declared) {  // The directory still has its vote in the earlier history.
+      ExpectUnavailableRead(coflow, "second history");
+      Restart(0);
+      ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+    }
+    EXPECT_TRUE(IsReadable(coflow));
+    Restart(0);
+    EXPECT_TRUE(IsReadable(coflow));
   }
-  AddHosts({0});
-  cluster->RunFor(2s);
-  const Coflow coflow = StoreCoflow();
-  cluster->RunFor(2s);
-  RestoreSnapshots({{1, snapshot}});
-  cluster->RunFor(5s);
-  // Its replica is of an earlier history.
-  ExpectUnavailableRead(coflow, "second history");
-  Restart(0);
-  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
-  EXPECT_TRUE(IsReadable(coflow));
-  Restart(0);
-  EXPECT_TRUE(IsReadable(coflow));
 }
 
 TEST_F(QuorumTest, DrainEndsAlthoughItsNoticeIsLost) {

@@ -62,11 +62,8 @@ Witness::Replica& Witness::GetReplica(HostId owner) {
 
 const FactTable* Witness::FindTable(HostId owner) const {
   const auto replica = replicas_.find(owner);
-  if (replica == replicas_.end()) return nullptr;
-  const FactTable& table = replica->second.table;
-  const DirectoryId named_id =
-      FindDirectoryId(table.GetWitnesses().current, services_.options.host);
-  return named_id == 0 || named_id == table.GetDirectoryId() ? &table : nullptr;
+  return replica == replicas_.end() || HasBackup(replica->second) ? nullptr
+                                                                  : &replica->second.table;
 }
 
 WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
@@ -109,7 +106,7 @@ bool Witness::IsAbandoned(const Replica& replica) const {
   const bool lacks_quorum =
       replica.deputy && replica.deputy->GetWitnessGroup().GetState() < CoordinatorState::kElected &&
       services_.now > replica.takeover_time + ConvertTicks(WitnessTicks::kStall);
-  return (lacks_quorum || FindTable(replica.owner) == nullptr) &&
+  return (lacks_quorum || HasBackup(replica)) &&
          HasLeftWithoutFlows(*services_.options.membership, replica.owner, replica.table);
 }
 
@@ -145,12 +142,14 @@ bool Witness::IsOtherHistory(const Replica& replica, const WitnessOpenFrame& req
   return epoch != 0 && GetHistoryId(epoch) != GetHistoryId(request.ballot.epoch);
 }
 
-bool Witness::MayVote(const Replica& replica, const WitnessOpenFrame& request) {
+bool Witness::MayVote(const Replica& replica, const WitnessOpenFrame& request) const {
   const FactTable& table = replica.table;
   if (!IsOtherHistory(replica, request))
     return request.ballot.epoch > table.GetBallot().epoch || request.ballot == table.GetBallot();
   const WitnessSet& set = table.GetWitnesses();
-  return !set.Exists() || Supersedes(request.witnesses, set.GetHistory());
+  return !set.Exists() || Supersedes(request.witnesses, set.GetHistory()) ||
+         (HasBackup(replica) && OverridesBackups(request.witnesses) &&
+          !Supersedes(set, request.witnesses.GetHistory()));
 }
 
 void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {

@@ -110,7 +110,11 @@ class Witness {
   // Whether `request` is of another history than the ballot or the set of `replica`.
   [[nodiscard]] static bool IsOtherHistory(const Replica& replica, const WitnessOpenFrame& request);
   // Whether this host may store the ballot of `request`.
-  [[nodiscard]] static bool MayVote(const Replica& replica, const WitnessOpenFrame& request);
+  [[nodiscard]] bool MayVote(const Replica& replica, const WitnessOpenFrame& request) const;
+  [[nodiscard]] bool HasBackup(const Replica& replica) const {
+    return IsBackup(replica.table.GetWitnesses(), services_.options.host,
+                    replica.table.GetDirectoryId());
+  }
   // Whether the owner's facts or its watermark depend on this replica.
   [[nodiscard]] static bool IsNeeded(const Replica& replica);
   // Whether the owner has left without flows, and its deputy finds no quorum. No gauge counts that.

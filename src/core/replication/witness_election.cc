@@ -199,11 +199,16 @@ void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
 }
 
 // What the owner has learned must outlive it, because its next search may end before that host.
-bool WitnessGroup::HandleOtherHistory(const WitnessSet& other) {
+bool WitnessGroup::HandleOtherHistory(HostId peer, const WitnessStateFrame& frame) {
+  const WitnessSet& other = frame.witnesses;
   const HistoryId history = GetWitnessSet().GetHistory();
   if (!other.Exists() || other.GetHistory() == history) return false;
   if (Supersedes(GetWitnessSet(), other.GetHistory())) return true;
-  if (Supersedes(other, history)) coordination_.witnesses = other;
+  if (Supersedes(other, history)) {
+    coordination_.witnesses = other;
+  } else if (IsBackup(other, peer, frame.directory_id) && OverridesBackups(GetWitnessSet())) {
+    return true;
+  }
   if (IsOwner()) {
     if (Supersedes(other, history)) {
       table_.RenewDirectoryId();
@@ -244,7 +249,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
   if (is_search) search_->HandleResponse(peer, frame);
   if (!frame.has_store) return void(storeless_hosts_.insert(peer));
   if (state_ != CoordinatorState::kSearching) {
-    if (HandleOtherHistory(frame.witnesses)) return;
+    if (HandleOtherHistory(peer, frame)) return;
     // A daemon commits before its first watermark. The scan would find that only after the
     // election, when this one already overwrites the replicas.
     if (ResignIfSuperseded(frame.watermark) || ResignIfSuperseded({frame.fact_epoch, 0})) return;

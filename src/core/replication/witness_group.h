@@ -175,8 +175,8 @@ class WitnessGroup {
   void StartElection();
   void FinishElection();
   void AdoptSet(const WitnessSet& witnesses);
-  // Returns true if `other` is of another history than the set.
-  bool HandleOtherHistory(const WitnessSet& other);
+  // Returns true if `frame` is of another history than the set.
+  bool HandleOtherHistory(HostId peer, const WitnessStateFrame& frame);
   void Resign();
   // See StartFencing. Returns true if it has resigned.
   bool ResignIfSuperseded(FactVersion version);

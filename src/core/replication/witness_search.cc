@@ -17,7 +17,7 @@ WitnessSearch::WitnessSearch(NodeServices& services, Transmitter& transmitter, H
       on_progress_(std::move(on_progress)),
       request_id_(services.random()),
       timer_(services.timers, [this] { SendBatch(); }) {
-  AddSet(stored_set);
+  AddSet(stored_set, /*is_backup=*/false);
   timer_.Set(services.now);
 }
 
@@ -41,11 +41,12 @@ void WitnessSearch::SendQuery(HostId host, Query& query) {
 void WitnessSearch::HandleResponse(HostId host, const WitnessStateFrame& frame) {
   responses_[host] = frame;
   queries_.erase(host);
-  AddSet(frame.witnesses);
+  AddSet(frame.witnesses, IsBackup(frame.witnesses, host, frame.directory_id));
 }
 
-void WitnessSearch::AddSet(const WitnessSet& set) {
+void WitnessSearch::AddSet(const WitnessSet& set, bool is_backup) {
   if (!set.Exists()) return;
+  if (!is_backup) live_histories_.insert(set.GetHistory());
   WitnessSet& newest = sets_[set.GetHistory()];
   if (IsNewerSet(set, newest)) newest = set;
 }
@@ -142,8 +143,12 @@ Voters WitnessSearch::ChooseFirstVoters() const {
 }
 
 bool WitnessSearch::IsSuperseded(HistoryId history) const {
-  return std::ranges::any_of(sets_,
-                             [&](const auto& entry) { return Supersedes(entry.second, history); });
+  return std::ranges::any_of(sets_, [&](const auto& entry) {
+    const auto& [other, set] = entry;
+    return Supersedes(set, history) ||
+           (!live_histories_.contains(history) && live_histories_.contains(other) &&
+            OverridesBackups(set) && !Supersedes(sets_.at(history), other));
+  });
 }
 
 const WitnessSet* WitnessSearch::FindCurrentSet() const {

@@ -45,6 +45,7 @@ class WitnessSearch {
 
   // The newest set of each history that it has found.
   [[nodiscard]] const std::map<HistoryId, WitnessSet>& GetSets() const { return sets_; }
+  // That includes a history that only backups have shown, if another one overrides them.
   [[nodiscard]] bool IsSuperseded(HistoryId history) const;
   // The set of the only history that is not superseded. Null if there is none, or a conflict.
   [[nodiscard]] const WitnessSet* FindCurrentSet() const;
@@ -55,7 +56,7 @@ class WitnessSearch {
     Time retry_time;
   };
 
-  void AddSet(const WitnessSet& set);
+  void AddSet(const WitnessSet& set, bool is_backup);
   void SendQuery(HostId host, Query& query);
   void SendBatch();
 
@@ -70,6 +71,7 @@ class WitnessSearch {
   std::map<HostId, WitnessStateFrame> responses_;
   std::map<HostId, Query> queries_;  // Without a response.
   std::map<HistoryId, WitnessSet> sets_;
+  std::set<HistoryId> live_histories_;  // Shown by this host, or by a replica that is no backup.
   Timer timer_;
 };
 

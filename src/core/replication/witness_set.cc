@@ -78,6 +78,13 @@ bool Supersedes(const WitnessSet& set, HistoryId history) {
   return std::ranges::count(set.superseded.ids, history) > 0;
 }
 
+bool IsBackup(const WitnessSet& stored_set, HostId host, DirectoryId directory_id) {
+  return FindDirectoryId(stored_set.current, host) != 0 &&
+         HoldsForBothSides(stored_set, [&](const Voters& voters) {
+           return FindDirectoryId(voters, host) != directory_id;
+         });
+}
+
 bool IsFirstRecoveredSet(const WitnessSet& set) {
   return !set.superseded.ids.empty() && set.version.sequence == 0;
 }

@@ -78,6 +78,12 @@ bool HoldsForEitherSide(const WitnessSet& set, absl::FunctionRef<bool(const Vote
 bool IsNewerSet(const WitnessSet& set, const WitnessSet& other);
 // Whether a replica of `history` is obsolete for good, given that `set` exists.
 bool Supersedes(const WitnessSet& set, HistoryId history);
+// Whether the set that `host` stores names another directory of that host than `directory_id`. Its
+// replica is then a backup, and has no vote.
+bool IsBackup(const WitnessSet& stored_set, HostId host, DirectoryId directory_id);
+// Whether the owner has had facts in the history of `set`. A backup of another history then does
+// not stop it, because only a history that has a vote can go on.
+inline bool OverridesBackups(const WitnessSet& set) { return set.erased_version != FactVersion{}; }
 // Whether `set` is the first of a history that `coflow recover` has started. It names only the
 // owner, so that no witness counts before it has every inherited fact.
 bool IsFirstRecoveredSet(const WitnessSet& set);
