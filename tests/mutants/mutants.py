@@ -360,7 +360,7 @@ MUTANTS = [
     Mutant(
         "drain-ignores-witnesses",
         "P1/lost-data",
-        [(WITNESS, "metrics.witnessed_hosts += !replica.may_leave;", "")],
+        [(WITNESS, "++metrics.witnessed_hosts;", "")],
     ),
     Mutant(
         "keep-dead-witnesses",

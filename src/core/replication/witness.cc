@@ -103,9 +103,8 @@ bool Witness::IsNeeded(const Replica& replica) {
 
 // The other voters have left the cluster too, or a directory has been replaced.
 bool Witness::IsAbandoned(const Replica& replica) const {
-  const bool lacks_quorum =
-      replica.deputy && replica.deputy->GetWitnessGroup().GetState() < CoordinatorState::kElected &&
-      services_.now > replica.takeover_time + ConvertTicks(WitnessTicks::kStall);
+  const bool lacks_quorum = replica.deputy && services_.now - ConvertTicks(WitnessTicks::kStall) >
+                                                  replica.deputy->GetWitnessGroup().GetStallTime();
   return (lacks_quorum || HasBackup(replica)) &&
          HasLeftWithoutFlows(*services_.options.membership, replica.owner, replica.table);
 }
@@ -309,7 +308,6 @@ void Witness::HandleTakeoverTimeout(Replica& replica) {
       services_.options.membership->Contains(replica.coordinator) ? kNoticesBeforeTakeover : 0;
   if (replica.deputy || ++replica.notice_count <= min_notice_count + index) return;
   if (log_.GetStore().GetWriteError()) return;
-  replica.takeover_time = services_.now;
   replica.deputy =
       std::make_unique<Deputy>(services_, transmitter_, peers_, log_, replica.owner, replica.table,
                                [this, &replica] { replica.resignation_timer.Set(services_.now); });

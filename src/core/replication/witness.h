@@ -94,8 +94,7 @@ class Witness {
     int notice_count = 0;  // Since then.
     Time drain_notice_time;
     std::unique_ptr<Deputy> deputy;
-    Time takeover_time;  // When `deputy` was created.
-    Timer ack_timer;     // Lets the writes of one sync share an acknowledgement.
+    Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.
     Timer takeover_timer;
     Timer resignation_timer;
     Timer discard_timer;

@@ -135,7 +135,7 @@ class WitnessGroup {
 
   // What keeps an owner from an election or a commit at this moment, or kReady if nothing does.
   [[nodiscard]] HistoryStatus Diagnose() const;
-  // Since when Diagnose has not returned kReady, or kNever.
+  // Since when the coordinator has lacked a quorum, or kNever.
   [[nodiscard]] Time GetStallTime() const { return stall_time_; }
 
  private:
