@@ -18,6 +18,12 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent
 TOOL_NAMES = {"history/run_load", "history/check_history"}
+# The option by which a script takes the build of each earlier release.
+RELEASE_OPTIONS = {
+    "0.3.0": "--old-build-directory",
+    "0.5.0": "--previous-build-directory",
+    "0.6.0": "--latest-build-directory",
+}
 VERDICTS = {0: "holds", 1: "BROKEN"}
 
 
@@ -37,10 +43,7 @@ def list_scripts(patterns: list[str]) -> list[str]:
 def select_release_options(name: str, options: argparse.Namespace) -> list[str]:
     """Returns the options for the builds of earlier releases that the script `name` accepts."""
     usage = subprocess.check_output([f"{ROOT_DIRECTORY / name}.py", "--help"], text=True)
-    directories = {
-        "--old-build-directory": options.old_build_directory,
-        "--previous-build-directory": options.previous_build_directory,
-    }
+    directories = {key: getattr(options, release) for release, key in RELEASE_OPTIONS.items()}
     return [f"{key}={path}" for key, path in directories.items() if key in usage and path.is_dir()]
 
 
@@ -68,10 +71,9 @@ def main() -> int:
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
     parser.add_argument("--jobs", type=int, default=6)
     parser.add_argument("--timeout", type=int, default=600, help="seconds for each script")
-    parser.add_argument("--old-build-directory", type=Path, default="build-release-0.3.0/build")
-    parser.add_argument(
-        "--previous-build-directory", type=Path, default="build-release-0.5.0/build"
-    )
+    for release, key in RELEASE_OPTIONS.items():
+        default = f"build-release-{release}/build"
+        parser.add_argument(key, dest=release, type=Path, default=default, help=f"of {release}")
     parser.add_argument("--log-directory", type=Path)
     parser.add_argument(
         "--known-issues",

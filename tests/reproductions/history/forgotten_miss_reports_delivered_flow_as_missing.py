@@ -3,7 +3,7 @@
 
 No fault. Flow 2 of a coflow is never sent, so the coflow misses. Host 1 reads its only flow, 1, and
 releases it. After retry_period it has erased that record, while the lead still reports the miss,
-with late_flows [2]. Read(flow_ids=[1]) on host 1 then succeeds, and lists flow 1 as missing.
+with late_flows [2]. Read(flow_ids=[1]) on host 1 must then fail with outcome_unknown (K790).
 --control repeats the Read before retry_period has passed.
 """
 
@@ -25,7 +25,7 @@ async def run_scenario(cluster, options):
     status = await coflow.start_call(0, "get_status")
     print("GetStatus:", support.describe_result(status))
     read = await support.wait_for_call(coflow.start_call(1, "read", flow_ids=[1]), 20)
-    if "error" not in read and read["result"]["missing"]:
+    if read.get("error") != ("NotFoundError" if options.control else "OutcomeUnknownError"):
         return [f"Read of the delivered and released flow: {support.describe_result(read)}"]
     return []
 

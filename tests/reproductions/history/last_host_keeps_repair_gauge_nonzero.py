@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Promises O4 and O5: after a lost host is declared removed, the repair gauges return to 0.
 
-Of two hosts, the receiver of an unreleased flow is lost for good, and the operator declares it removed. With
---control, the cluster has three hosts.
+Of two hosts, the receiver of an unreleased flow is lost for good, and the operator declares it removed.
+The last host then gets allow_single_copy and `coflow recover`. With --control, the cluster has three hosts.
 """
 
 import support
@@ -21,6 +21,9 @@ async def run_scenario(cluster, options):
     cluster.write_cluster_file()
     for host in cluster.hosts:
         support.require((await cluster.run_command("reload", host=host))[0] == 0, "reload failed")
+    if not options.control:
+        await cluster.allow_single_copy(SENDER)
+        await cluster.recover_hosts()
     nonzero = await cluster.wait_for_repair(60)
     return [f"60 s after the declaration, the gauges are {nonzero}"] if nonzero else []
 

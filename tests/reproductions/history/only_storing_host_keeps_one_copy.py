@@ -2,7 +2,7 @@
 """S1, S3: in a cluster of several hosts, an acknowledged flow survives the loss of one disk.
 
 Hosts 1 and 2 are embedded nodes without a data directory. Host 0 sends a flow to itself, and then
-restarts with an empty disk. With --control, every host has a data directory.
+restarts with an empty disk. A refusal passes (K812). With --control, every host has a data directory.
 """
 
 import support
@@ -11,7 +11,7 @@ import support
 async def run_scenario(cluster, options):
     if not options.control:
         cluster.storeless_hosts = cluster.embedded_hosts = {1, 2}
-    await cluster.start_cluster(3)
+    await cluster.start_cluster(3, waits_for_repair=options.control)
     coflow = await cluster.create_coflow(0, 1, [[0, 0, 0]], timeout=10)
     if "error" in await coflow.start_call(0, "open"):
         return []

@@ -1,9 +1,10 @@
 #!/usr/bin/python3
 """Promises O1 and S3: no commit rests only on a witness that has finished its drain.
 
-Of three hosts, host 2 drains for its removal, and host 1 drains for a reboot and stops with its
-disk intact. Host 0 acknowledges a flow with host 2 alone. Host 2 is removed, host 0 loses its
-disk, and hosts 0 and 1 start. --control omits the drain of host 1.
+Of three hosts, host 2 drains for its removal. A drain of host 1 must then fail (K777). Host 1 stops with
+its disk intact, and host 0 may acknowledge a flow only if that survives the next steps: host 2 is
+removed, host 0 loses its disk, and hosts 0 and 1 start. New coflows must then succeed.
+--control omits the drain of host 1.
 """
 
 import asyncio
@@ -23,14 +24,15 @@ async def run_scenario(cluster, options):
     old_coflow, send = await send_local_flow(cluster, 0, 1)
     release = await support.wait_for_call(old_coflow.start_call(0, "release"), 12)
     support.require("error" not in send and "error" not in release, f"{send}, {release}")
-    for host in [2] if options.control else [2, 1]:
-        exit_status, output = await cluster.run_command("drain", host=host)
-        support.require(exit_status == 0, f"drain exited with {exit_status}: {output}")
+    exit_status, output = await cluster.run_command("drain", host=2)
+    support.require(exit_status == 0, f"drain exited with {exit_status}: {output}")
+    if not options.control:
+        exit_status, output = await cluster.run_command("drain", host=1)
+        if exit_status != 8:
+            return [f"the second drain exited with {exit_status}: {output}"]
     await cluster.stop_node(1, signal.SIGTERM)
     coflow, send = await send_local_flow(cluster, 0, 2)
     print("Send:", support.describe_result(send))
-    if "error" in send:
-        return []
     await cluster.stop_node(2, signal.SIGTERM)
     cluster.hosts.remove(2)
     cluster.settings["removed_host_ids"] = [2]
@@ -44,7 +46,9 @@ async def run_scenario(cluster, options):
         await cluster.start_node(host)
     print("Nonzero repair gauges:", await cluster.wait_for_repair(60))
     read = await support.wait_for_call(coflow.start_call(0, "read"), 40)
-    return [f"Read: {support.describe_result(read)}"] if "error" in read else []
+    if "error" not in send and "error" in read:
+        return [f"Read: {support.describe_result(read)}"]
+    return await cluster.check_new_coflow(3, sender=1, receiver=0)
 
 
 support.run_scenario(run_scenario, support.create_parser(__doc__))

@@ -321,14 +321,20 @@ class Cluster:
         output, _ = await process.communicate()
         return process.returncode, output.decode()
 
-    async def start_cluster(self, host_count, **settings):
+    async def start_cluster(self, host_count, waits_for_repair=True, **settings):
         self.hosts, self.settings = list(range(host_count)), settings
         self.write_cluster_file()
         self.record_event("settings", settings=settings, host_count=host_count)
         exit_status, output = await self.run_command("key", "generate", self.key_file)
         require(exit_status == 0, f"key generate failed: {output}")
         await asyncio.gather(*map(self.start_host, self.hosts))
-        require(await self.wait_for_repair(60) == {}, "the cluster is not healthy after 60 s")
+        if waits_for_repair:
+            require(await self.wait_for_repair(60) == {}, "the cluster is not healthy after 60 s")
+
+    async def allow_single_copy(self, host):
+        self.settings["allow_single_copy"] = True
+        self.write_cluster_file()
+        await self.restart_node(host, signal.SIGTERM)
 
     async def start_host(self, host):
         if self.clock_random:
@@ -460,6 +466,35 @@ class Cluster:
 
     async def wait_for_repair(self, timeout):
         return await self.wait_for_zero_gauges(REPAIR_GAUGES, timeout)
+
+    async def get_history_state(self, host):
+        exit_status, output = await self.run_command("metrics", "--json", host=host, timeout=10)
+        return json.loads(output)["history"]["state"] if exit_status == 0 else "down"
+
+    async def recover_hosts(self, *flags, hosts=None):
+        """Runs `coflow recover` on each host that asks for it, until all are ready."""
+        end_time, outputs = time.monotonic() + 60, {}
+        while True:
+            states = {host: await self.get_history_state(host) for host in hosts or self.hosts}
+            if set(states.values()) == {"ready"}:
+                return print("recovered hosts:", list(outputs))
+            require(time.monotonic() < end_time, f"the hosts are {states} after recover: {outputs}")
+            for host in [host for host, state in states.items() if state == "needs_recovery"]:
+                outputs[host] = await self.run_command("recover", *flags, host=host)
+            await asyncio.sleep(0.3)
+
+    async def check_new_coflow(self, coflow_id, sender, receiver):
+        """Returns the violations, unless a coflow that `receiver` leads delivers its bytes."""
+        coflow = await self.create_coflow(receiver, coflow_id, [[0, receiver, sender]], timeout=15)
+        require(coflow, f"create_spec failed on host {receiver}")
+        coflow.start_call(receiver, "open")
+        send = await wait_for_call(coflow.start_send(sender, 0, receiver), 30)
+        if "error" in send:
+            return [f"Send of a new coflow: {describe_result(send)}"]
+        read = await wait_for_call(coflow.start_call(receiver, "read"), 30)
+        if "error" in read or read["result"]["flows"] != [[0, send["digest"]]]:
+            return [f"Read of a new coflow: {describe_result(read)}"]
+        return []
 
     def start_call(self, host, operation, uid=0, **arguments):
         return self.jobs[host, uid].start_call(operation, **arguments)

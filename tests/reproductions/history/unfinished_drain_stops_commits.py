@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Promises O4 and S7: two of three running hosts commit, unless one has finished its drain.
 
-Host 2 holds an unreleased flow, so its drain exits with 11. Host 1 is then killed. Host 0
-completes no stored coflow and confirms no release. --control omits the drain.
+Host 2 holds an unreleased flow, so its drain exits with 11. Host 1 is then killed. Host 0 must
+still complete a stored coflow and confirm a release (K990). --control omits the drain.
 """
 
 import support

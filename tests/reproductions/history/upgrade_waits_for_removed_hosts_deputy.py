@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Promises O5 and O12: the gauges return to 0 after each host of a rolling upgrade from 0.5.0.
+"""Promises O5 and O12: the gauges return to 0 after each host of a rolling upgrade from 0.6.0.
 
-Under 0.5.0, host 3 of four receives a flow, releases it, and is drained and removed. The other three are
+Under 0.6.0, host 3 of four receives a flow, releases it, and is drained and removed. The other three are
 then upgraded in turn, as docs/operations.md says. --control keeps host 3 in the cluster.
---previous-build-directory is a build of 0.5.0.
+--latest-build-directory is a build of 0.6.0.
 """
 
 import asyncio
@@ -14,9 +14,9 @@ import support
 
 
 async def run_scenario(cluster, options):
-    support.require(options.previous_build_directory, "--previous-build-directory is required")
+    support.require(options.latest_build_directory, "--latest-build-directory is required")
     new_daemon_path = cluster.daemon_path
-    cluster.build_directory = options.previous_build_directory.resolve()
+    cluster.build_directory = options.latest_build_directory.resolve()
     cluster.daemon_path = cluster.build_directory / "bin/coflowd"
     await cluster.start_cluster(options.host_count)
     receiver = cluster.hosts[-1]
@@ -35,7 +35,7 @@ async def run_scenario(cluster, options):
             support.require(exit_status == 0, f"reload failed on host {host}: {output}")
         cluster.settings["removed_host_ids"] = [receiver]
     await asyncio.sleep(3)
-    support.require(await cluster.wait_for_repair(30) == {}, "the gauges of 0.5.0 are not 0")
+    support.require(await cluster.wait_for_repair(30) == {}, "the gauges of 0.6.0 are not 0")
 
     cluster.daemon_path = new_daemon_path
     cluster.write_cluster_file()  # Only the upgraded daemons load it.
@@ -51,7 +51,7 @@ async def run_scenario(cluster, options):
 
 
 parser = support.create_parser(__doc__)
-parser.add_argument("--previous-build-directory", type=Path)
+parser.add_argument("--latest-build-directory", type=Path)
 parser.add_argument("--host-count", type=int, default=4)
 parser.add_argument("--gauge-timeout", type=float, default=70)
 support.run_scenario(run_scenario, parser)

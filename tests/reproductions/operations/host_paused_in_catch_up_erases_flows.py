@@ -27,10 +27,6 @@ def select_machine(cluster, is_replacement: bool) -> None:
         cluster.reload_host(host, HOSTS)
 
 
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
-
-
 def signal_witnesses(cluster, signal_number: int) -> None:
     for host in WITNESSES:
         cluster.processes[host].send_signal(signal_number)
@@ -40,7 +36,7 @@ def check_flow(cluster, options) -> str | None:
     import coflow
 
     cluster.start_hosts(HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     cluster.store_coflow(1, LEAD, LEAD, RECEIVER)
     client = cluster.get_client(LEAD)
     flows = [coflow.ExpectedFlow(0, RECEIVER, LEAD)]
@@ -59,12 +55,12 @@ def check_flow(cluster, options) -> str | None:
     try:
         select_machine(cluster, is_replacement=True)
         cluster.start_host(RECEIVER)
-        wait_for_gauges(cluster)
+        cluster.require_repair()
         client.send(spec, 0, payload, RECEIVER).wait(20)
         error = cluster.check_flow(RECEIVER, spec, payload)
         require_condition(error is None, f"the Read on the replacement failed: {error}")
         time.sleep(3)
-        wait_for_gauges(cluster)
+        cluster.require_repair()
         cluster.stop_host(RECEIVER, signal.SIGKILL)
         select_machine(cluster, is_replacement=False)
     except BaseException:
@@ -77,7 +73,7 @@ def check_flow(cluster, options) -> str | None:
     print(f"the Read before the restart: {cluster.check_flow(RECEIVER, spec, payload) or 'ok'}")
     cluster.stop_host(RECEIVER)
     cluster.start_host(RECEIVER)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     if error := cluster.check_flow(RECEIVER, spec, payload):
         return f"the acknowledged flow is lost: {error}"
     return None

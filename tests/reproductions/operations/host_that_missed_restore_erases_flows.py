@@ -1,13 +1,12 @@
 #!/usr/bin/python3
 """B4, O15: a host that was down during a restore of the others erases no later flow.
 
-Host 0 fails, and all other hosts are restored from backups together. Once the gauges are 0, they
+Host 0 fails, and all other hosts are restored from backups together. After `coflow recover`, they
 acknowledge new flows. Host 0 then starts with its intact disk. The restored hosts count their
 epochs on from the backups, so its replicas supersede the newer facts. The operator restarts each
 daemon that reports "another daemon has run". --control empties the directory of host 0.
 """
 
-import shutil
 import signal
 import time
 
@@ -16,19 +15,6 @@ from support import require_condition, run_scenario
 HOSTS = range(5)
 ABSENT_HOST = 0
 RUNNING_HOSTS = HOSTS[1:]
-
-
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
-
-
-def restart_hosts_in_turn(cluster, hosts: range) -> None:
-    for host in hosts:
-        wait_for_gauges(cluster)
-        cluster.run_command(host, "drain", "--timeout", "1s")
-        cluster.stop_host(host)
-        cluster.start_host(host)
-    wait_for_gauges(cluster)
 
 
 def store_flows(cluster, first_id: int) -> list:
@@ -40,31 +26,31 @@ def store_flows(cluster, first_id: int) -> list:
 
 def check_return(cluster, options) -> str | None:
     cluster.start_hosts(HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     store_flows(cluster, 0)
     for host in RUNNING_HOSTS:
         cluster.stop_host(host)
-        shutil.copytree(cluster.get_path(host, "data"), cluster.get_path(host, "backup"))
+        cluster.create_backup(host)
         cluster.start_host(host)
-        wait_for_gauges(cluster)
-    restart_hosts_in_turn(cluster, HOSTS)
+        cluster.require_repair()
+    cluster.restart_hosts_in_turn(HOSTS)
     for first_id in range(10, 100, 10):
         for host, spec, _ in store_flows(cluster, first_id):
             cluster.get_client(host).release(spec)
-    restart_hosts_in_turn(cluster, HOSTS)
+    cluster.restart_hosts_in_turn(HOSTS)
     time.sleep(3)
     cluster.stop_host(ABSENT_HOST, signal.SIGKILL)
 
     for host in RUNNING_HOSTS:
         cluster.stop_host(host)
-        cluster.erase_data_directory(host)
-        cluster.get_path(host, "backup").rename(cluster.get_path(host, "data"))
+        cluster.restore_backup(host)
     for host in RUNNING_HOSTS:
         cluster.start_host(host)
-    wait_for_gauges(cluster)
+    cluster.recover_hosts()
+    cluster.require_repair()
     flows = store_flows(cluster, 100)
     time.sleep(5)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     require_condition(
         not any(cluster.check_flow(*flow) for flow in flows), "a flow is lost before the trigger"
     )
@@ -76,8 +62,7 @@ def check_return(cluster, options) -> str | None:
     for host in RUNNING_HOSTS:
         if "another daemon has run" in cluster.read_log(host):
             print(f"host {host} reports that another daemon has run with its id")
-            cluster.stop_host(host)
-            cluster.start_host(host)
+            cluster.restart_host(host)
             cluster.wait_for_repair(3)
     time.sleep(10)
     if errors := [error for flow in flows if (error := cluster.check_flow(*flow))]:

@@ -4,7 +4,7 @@
 A receiver returns with an empty disk, and is lost for good while it fetches its flow from the
 holder. The operator declares it removed, as docs/operations.md says. The holder never ends that
 transfer, so CoflowPeersUnreachable fires until its restart, and the deleted blob stays open after
-`copy_retention`. --control loses the receiver after the transfer.
+`copy_retention` and `coflow orphans prune`. --control loses the receiver after the transfer.
 """
 
 import os
@@ -41,6 +41,13 @@ def check_gauge(cluster, options) -> str | None:
     for host in REMAINING_HOSTS:
         cluster.reload_host(host, REMAINING_HOSTS)
     require_condition(cluster.wait_for_repair(), "the loss of the receiver was not repaired")
+    require_condition(
+        wait_until(lambda: cluster.get_metrics(HOLDER)["orphaned_flows"], 60),
+        "the holder has no orphan",
+    )
+    for host in REMAINING_HOSTS:
+        pruned = cluster.run_command(host, "orphans", "prune", "--all")
+        require_condition(pruned.returncode == 0, f"prune: {pruned.stderr}")
     names = ("unreachable_peers", "held_copies")
     if wait_until(lambda: not cluster.get_nonzero_gauges(names), 60, 1):
         return None

@@ -27,10 +27,6 @@ def select_machine(cluster, is_replacement: bool) -> None:
     cluster.ports[RECEIVER] = REPLACEMENT_PORT if is_replacement else FIRST_PORT
 
 
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
-
-
 def run_job(client, coflow_ids, stop_event: threading.Event) -> list:
     """Returns the spec and the payload of each Send that has succeeded."""
     import coflow
@@ -67,7 +63,7 @@ def run_first_machine(cluster) -> None:
 def restart_replacement(cluster) -> None:
     cluster.stop_host(RECEIVER)
     cluster.start_host(RECEIVER)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
 
 def list_read_errors(cluster, flows: list) -> list[str]:
@@ -79,7 +75,7 @@ def list_read_errors(cluster, flows: list) -> list[str]:
 
 def check_flows(cluster, options) -> str | None:
     cluster.start_hosts(HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     cluster.store_coflow(1, lead=1, sender=1, receiver=RECEIVER)
     cluster.stop_host(RECEIVER, signal.SIGKILL)
     select_machine(cluster, is_replacement=True)
@@ -87,7 +83,7 @@ def check_flows(cluster, options) -> str | None:
         cluster.reload_host(host, HOSTS)
     cluster.write_cluster_file(RECEIVER, HOSTS)
     cluster.start_host(RECEIVER)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     coflow_ids = itertools.count(2)
     for round_index in range(ROUND_COUNT):
         stop_event = threading.Event()
@@ -106,7 +102,7 @@ def check_flows(cluster, options) -> str | None:
                 restart_replacement(cluster)
         flows = [flow for job in jobs for flow in job.result()]
         require_condition(flows, "no Send succeeded")
-        wait_for_gauges(cluster)
+        cluster.require_repair()
         if not list_read_errors(cluster, flows):
             continue
         restart_replacement(cluster)  # A catch-up would recover what any witness still has.

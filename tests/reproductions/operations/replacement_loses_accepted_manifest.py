@@ -10,17 +10,17 @@ import signal
 import time
 
 from restarted_lead_counts_replaced_daemon import (
-    HOSTS,
     LEAD,
     OTHER_RECEIVER,
     RECEIVER,
     SENDER,
     select_machine,
-    wait_for_gauges,
 )
 from support import make_payload, run_scenario
 
 SECOND_SENDER = 3
+# The restarted lead needs a majority of its voters, without two paused hosts and a replaced one.
+HOSTS = range(9)
 
 
 def add_options(parser) -> None:
@@ -32,7 +32,7 @@ def check_flow(cluster, options) -> str | None:
 
     trigger = None if options.control else options.trigger
     cluster.start_hosts(HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     flow_ids = range(2, 5000 if trigger == "size" else 2)
     flows = [coflow.ExpectedFlow(0, RECEIVER, SENDER), coflow.ExpectedFlow(1, OTHER_RECEIVER, LEAD)]
     flows += [coflow.ExpectedFlow(flow_id, RECEIVER, SECOND_SENDER) for flow_id in flow_ids]
@@ -49,7 +49,7 @@ def check_flow(cluster, options) -> str | None:
     try:
         for host in (RECEIVER, *paused_hosts):
             cluster.processes[host].send_signal(signal.SIGSTOP)
-        select_machine(cluster, is_replacement=True)
+        select_machine(cluster, is_replacement=True, hosts=HOSTS)
         cluster.start_host(RECEIVER)
         time.sleep(2)
         cluster.processes[RECEIVER].send_signal(signal.SIGSTOP)
@@ -61,6 +61,7 @@ def check_flow(cluster, options) -> str | None:
     finally:
         first_daemon.kill()
     was_complete = cluster.get_client(LEAD).get_status(spec).status.value == "complete"
+    print("complete while the replacement is paused:", was_complete)
     if trigger == "lead":
         cluster.stop_host(LEAD, signal.SIGKILL)
     for host in (RECEIVER, *paused_hosts):

@@ -16,21 +16,17 @@ RECEIVER, OTHER_RECEIVER, LEAD, SENDER = 0, 1, 4, 5
 REPLACEMENT_PORT = 28000
 
 
-def select_machine(cluster, is_replacement: bool) -> None:
+def select_machine(cluster, is_replacement: bool, hosts: range = HOSTS) -> None:
     cluster.directory_names[RECEIVER] = "h0-replacement" if is_replacement else "h0"
     cluster.ports[RECEIVER] = REPLACEMENT_PORT if is_replacement else FIRST_PORT
-    cluster.write_cluster_file(RECEIVER, HOSTS)
-
-
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
+    cluster.write_cluster_file(RECEIVER, hosts)
 
 
 def check_flow(cluster, options, sends_other_attempt: bool = False) -> str | None:
     import coflow
 
     cluster.start_hosts(HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     flows = [coflow.ExpectedFlow(0, RECEIVER, SENDER), coflow.ExpectedFlow(1, OTHER_RECEIVER, LEAD)]
     spec = cluster.get_client(LEAD).create_spec(1, flows, timeout=300)
     cluster.get_client(LEAD).open(spec, flows)

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
-"""K764: a host returns to an old disk, with an old cluster file that waives its only witness.
+"""K764: a host returns to an old disk, with an old cluster file that omits its only witness.
 
-The cluster has grown since. With --control, the host gets the current cluster file at once.
+The cluster has grown since. The host must commit nothing under that file, and deliver its flow afterwards.
+With --control, the host gets the current cluster file at once.
 """
 
-import shutil
 import time
 
-from support import require_condition, run_scenario
+from support import run_scenario
 
 RECEIVER, REMOVED_HOST, SENDER = 0, 1, 4
 LATER_HOSTS = (RECEIVER, 2, 3, SENDER)
@@ -17,28 +17,28 @@ def check_restore(cluster, options, restarts_receiver: bool = True) -> str | Non
     cluster.start_hosts((RECEIVER, REMOVED_HOST))
     cluster.store_coflow(1, RECEIVER, REMOVED_HOST, RECEIVER)
     time.sleep(3)
-    shutil.copytree(cluster.get_path(RECEIVER, "data"), cluster.get_path(RECEIVER, "backup"))
-    cluster.stop_host(REMOVED_HOST)
-    cluster.settings = f"removed_host_ids = [{REMOVED_HOST}]"
-    cluster.reload_host(RECEIVER, [RECEIVER])
-    cluster.reload_host(RECEIVER, LATER_HOSTS)
+    cluster.create_backup(RECEIVER)
+    all_hosts = (REMOVED_HOST, *LATER_HOSTS)
+    for host in RECEIVER, REMOVED_HOST:
+        cluster.reload_host(host, all_hosts)
     for host in LATER_HOSTS[1:]:
-        cluster.write_cluster_file(host, LATER_HOSTS)
+        cluster.write_cluster_file(host, all_hosts)
         cluster.start_host(host)
-    time.sleep(3)
-    require_condition(cluster.wait_for_repair(), "the cluster did not become ready")
+    cluster.require_repair()
+    cluster.settings = f"removed_host_ids = [{REMOVED_HOST}]"
+    cluster.drain_and_remove_host(REMOVED_HOST)
     if restarts_receiver:
-        cluster.stop_host(RECEIVER)
-        cluster.start_host(RECEIVER)
+        cluster.restart_host(RECEIVER)
     spec, payload = cluster.store_coflow(2, RECEIVER, SENDER, RECEIVER)
     time.sleep(2)
     cluster.stop_host(RECEIVER)
-    cluster.erase_data_directory(RECEIVER)
-    cluster.get_path(RECEIVER, "backup").rename(cluster.get_path(RECEIVER, "data"))
+    cluster.restore_backup(RECEIVER)
     for hosts in (LATER_HOSTS if options.control else [RECEIVER], LATER_HOSTS):
         cluster.write_cluster_file(RECEIVER, hosts)
         cluster.start_host(RECEIVER)
         time.sleep(3)
+        if hosts == [RECEIVER] and not cluster.check_new_coflow(3, RECEIVER, RECEIVER):
+            return "a coflow completes under the old cluster file"
         cluster.stop_host(RECEIVER)
     cluster.start_host(RECEIVER)
     return cluster.check_flow(RECEIVER, spec, payload)

@@ -1,12 +1,11 @@
 #!/usr/bin/python3
 """B3: a flow is delivered after its release, once every host has returned to an older disk.
 
-With --control, only the receiver does.
+The Read must fail with `unavailable`, and after `coflow recover` with `outcome_unknown` (K2).
+With --control, only the receiver returns to an older disk.
 """
 
-import shutil
-
-from support import require_condition, run_scenario
+from support import asks_for_recovery, is_quarantined, run_scenario
 
 HOSTS = range(4)
 RECEIVER, SENDER = 0, 1
@@ -14,20 +13,31 @@ RECEIVER, SENDER = 0, 1
 
 def check_restore(cluster, options) -> str | None:
     cluster.start_hosts(HOSTS)
-    require_condition(cluster.wait_for_repair(), "the cluster did not become ready")
+    cluster.require_repair()
     spec, payload = cluster.store_coflow(1, RECEIVER, SENDER, RECEIVER)
     for host in HOSTS:
         cluster.stop_host(host)
-        shutil.copytree(cluster.get_path(host, "data"), cluster.get_path(host, "backup"))
+        cluster.create_backup(host)
     cluster.start_hosts(HOSTS)
     cluster.get_client(RECEIVER).release(spec)
     for host in HOSTS:
         cluster.stop_host(host)
     for host in [RECEIVER] if options.control else HOSTS:
-        cluster.erase_data_directory(host)
-        cluster.get_path(host, "backup").rename(cluster.get_path(host, "data"))
+        cluster.restore_backup(host)
     cluster.start_hosts(HOSTS)
-    return None if cluster.check_flow(RECEIVER, spec, payload) else "a released flow is delivered"
+    error = cluster.check_flow(RECEIVER, spec, payload)
+    if not error:
+        return "a released flow is delivered"
+    if options.control:
+        return None
+    if not asks_for_recovery(error):
+        return f"the Read does not ask for coflow recover: {error}"
+    cluster.recover_hosts()
+    for _ in range(2):
+        if not is_quarantined(error := cluster.check_flow(RECEIVER, spec, payload)):
+            return f"after coflow recover, the Read gives {error or 'the released flow'}"
+        cluster.restart_host(RECEIVER)
+    return cluster.check_new_coflow(2, SENDER, RECEIVER)
 
 
 run_scenario(check_restore, __doc__)

@@ -2,7 +2,7 @@
 """O1: a restored copy of a released flow blocks no drain.
 
 Host 0 of three releases a flow, and is drained and removed without a declaration. Its sender is restored
-from a backup that has the second copy, and is drained. --control restores no backup.
+from a backup that has the second copy, and is drained, which leaves one host. --control restores no backup.
 """
 
 import argparse
@@ -31,4 +31,4 @@ def check_drain(cluster: Cluster, options: argparse.Namespace) -> str | None:
     return drained.stdout.strip() if drained.returncode else None
 
 
-run_scenario(check_drain, __doc__)
+run_scenario(check_drain, __doc__, "allow_single_copy = true")

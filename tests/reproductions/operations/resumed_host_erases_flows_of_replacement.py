@@ -11,7 +11,7 @@ import json
 import signal
 import time
 
-from support import FIRST_PORT, make_payload, require_condition, run_scenario
+from support import FIRST_PORT, make_payload, run_scenario
 
 HOSTS = range(5)
 RECEIVER, SENDER = 0, 1
@@ -27,10 +27,6 @@ def select_machine(cluster, is_replacement: bool) -> None:
     cluster.write_cluster_file(RECEIVER, HOSTS)
     for host in HOSTS[1:]:
         cluster.reload_host(host, HOSTS)
-
-
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
 
 
 def store_flows(cluster, coflow_ids: range) -> list:
@@ -79,10 +75,10 @@ def send_until_fenced(cluster) -> None:
 
 def check_flows(cluster, options) -> str | None:
     cluster.start_hosts(HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     for first_id in range(0, EARLIER_COFLOW_COUNT, BATCH_SIZE):
         store_flows(cluster, range(first_id, first_id + BATCH_SIZE))
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
     paused_daemon = cluster.processes[RECEIVER]
     paused_daemon.send_signal(signal.SIGSTOP)
@@ -100,7 +96,7 @@ def check_flows(cluster, options) -> str | None:
         time.sleep(5)
         cluster.stop_host(RECEIVER)
     cluster.start_host(RECEIVER)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     if errors := [error for flow in flows if (error := cluster.check_flow(RECEIVER, *flow))]:
         return f"{len(errors)} of {len(flows)} acknowledged flows are lost: {errors[0]}"
     return None

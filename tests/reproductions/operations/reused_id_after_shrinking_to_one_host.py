@@ -6,4 +6,4 @@ from functools import partial
 from reused_id_without_facts_never_catches_up import check_new_host
 from support import run_scenario
 
-run_scenario(partial(check_new_host, host_count=3), __doc__)
+run_scenario(partial(check_new_host, host_count=3), __doc__, "allow_single_copy = true")

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""O12, B3, B4: an upgrade from 0.5.0, one host at a time, loses no flow and undoes no release.
+"""O12, B3, B4: an upgrade from 0.6.0, one host at a time, loses no flow and undoes no release.
 
 Jobs store, read and release coflows on all hosts while each is upgraded as docs/operations.md says.
 Every second host returns with an empty disk. At the end, each host loses its disk in turn.
---previous-build-directory is a build of 0.5.0; without it, or with --control, all run this build.
+--latest-build-directory is a build of 0.6.0. With --control, all hosts run this build from the start.
 """
 
 import concurrent.futures
@@ -11,15 +11,16 @@ import itertools
 import random
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-from support import make_payload, require_condition, run_scenario
+from support import is_quarantined, make_payload, require_condition, run_scenario
 
 JOB_COUNT = 4
 
 
 def add_options(parser) -> None:
-    parser.add_argument("--previous-build-directory", type=Path)
+    parser.add_argument("--latest-build-directory", type=Path, required=True)
     parser.add_argument("--host-count", type=int, default=6)
 
 
@@ -58,41 +59,52 @@ def restart_host(cluster, host: int, erases_disk: bool) -> None:
         cluster.erase_data_directory(host)
     cluster.start_host(host)
     time.sleep(1)
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
+    cluster.require_repair()
 
 
-def check_upgrade(cluster, options) -> str | None:
-    hosts = range(options.host_count)
-    new_build_directory = cluster.build_directory
-    if options.previous_build_directory and not options.control:
-        cluster.build_directory = options.previous_build_directory.resolve()
-    cluster.start_hosts(hosts)
-    require_condition(cluster.wait_for_repair(), "the cluster did not become ready")
-    cluster.build_directory = new_build_directory
+def run_under_load(cluster, hosts: range, operation: Callable[[], None]) -> tuple[list, list]:
+    """Returns the flows that the jobs have kept during `operation`, and those they have released."""
     stop_event = threading.Event()
     with concurrent.futures.ThreadPoolExecutor(JOB_COUNT) as executor:
         jobs = [executor.submit(run_job, cluster, hosts, i, stop_event) for i in range(JOB_COUNT)]
         try:
-            for host in hosts:
-                time.sleep(3)
-                cluster.run_command(host, "drain", "--timeout", "1s")
-                restart_host(cluster, host, erases_disk=host % 2 == 1)
+            operation()
         finally:
             stop_event.set()
     kept, released = (sum(lists, []) for lists in zip(*(job.result() for job in jobs)))
     print(f"{len(kept)} flows are kept, and {len(released)} are released")
     require_condition(kept and released, "the jobs stored nothing")
-    for host in hosts:
-        restart_host(cluster, host, erases_disk=True)
+    return kept, released
+
+
+def check_flows(cluster, hosts: range, kept: list, released: list) -> str | None:
     for host in hosts:
         cluster.get_client(host)
     with concurrent.futures.ThreadPoolExecutor(64) as executor:
         errors = list(executor.map(lambda flow: cluster.check_flow(*flow), kept + released))
     if lost := [error for error in errors[: len(kept)] if error]:
         return f"{len(lost)} acknowledged flows are lost: {lost[0]}"
-    if undone_count := errors[len(kept) :].count(None):
+    if undone_count := sum(not error or is_quarantined(error) for error in errors[len(kept) :]):
         return f"{undone_count} releases are undone"
     return None
 
 
-run_scenario(check_upgrade, __doc__, add_options=add_options)
+def check_upgrade(cluster, options) -> str | None:
+    hosts = range(options.host_count)
+    first_build = cluster.build_directory if options.control else options.latest_build_directory
+    cluster.start_release(first_build, hosts)
+
+    def upgrade_hosts() -> None:
+        for host in hosts:
+            time.sleep(3)
+            cluster.run_command(host, "drain", "--timeout", "1s")
+            restart_host(cluster, host, erases_disk=host % 2 == 1)
+
+    kept, released = run_under_load(cluster, hosts, upgrade_hosts)
+    for host in hosts:
+        restart_host(cluster, host, erases_disk=True)
+    return check_flows(cluster, hosts, kept, released)
+
+
+if __name__ == "__main__":
+    run_scenario(check_upgrade, __doc__, add_options=add_options)

@@ -75,4 +75,4 @@ def check_restore(cluster, options):
 
 
 if __name__ == "__main__":
-    run_scenario(check_restore, __doc__, add_options=add_options)
+    run_scenario(check_restore, __doc__, "allow_single_copy = true", add_options=add_options)

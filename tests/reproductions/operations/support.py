@@ -37,6 +37,16 @@ def require_condition(condition, message):
         raise SetupError(message)
 
 
+def asks_for_recovery(error: str | None) -> bool:
+    """`error` is a result of `Cluster.check_flow` or `Cluster.check_new_coflow`."""
+    return bool(error) and error.startswith("UnavailableError") and "coflow recover" in error
+
+
+def is_quarantined(error: str | None) -> bool:
+    """Whether `Cluster.check_flow` got the right bytes only with allow_unknown_status."""
+    return bool(error) and error.startswith("OutcomeUnknownError") and error.endswith(": delivered")
+
+
 def make_payload(coflow_id, flow_id, size):
     return random.Random(f"{coflow_id}/{flow_id}").randbytes(size)
 
@@ -49,6 +59,7 @@ class Cluster:
         self.processes = {}
         self.clients = {}
         self.directory_names = {}  # Overrides the name of a host's directory.
+        self.name_prefix = "h"  # Of the hosts' names in the cluster file.
         self.ports = {}  # Overrides FIRST_PORT + host.
         self.key_path = self.directory / "cluster.key"
         self.run_key_command("generate")
@@ -77,7 +88,7 @@ class Cluster:
         text = (self.settings if settings is None else settings) + "\n"
         for listed in sorted(listed_hosts):
             text += (
-                f'[[hosts]]\nid = {listed}\nname = "h{listed}"\n'
+                f'[[hosts]]\nid = {listed}\nname = "{self.name_prefix}{listed}"\n'
                 f'address = "127.0.0.1:{self.ports.get(listed, FIRST_PORT + listed)}"\n'
             )
         self.get_path(host, "cluster.toml").write_text(text)
@@ -94,7 +105,7 @@ class Cluster:
                     *command_prefix,
                     self.build_directory / "bin/coflowd",
                     "--host",
-                    f"h{host}",
+                    f"{self.name_prefix}{host}",
                     "--cluster",
                     self.get_path(host, "cluster.toml"),
                     "--data-directory",
@@ -136,6 +147,53 @@ class Cluster:
 
     def erase_data_directory(self, host):
         shutil.rmtree(self.get_path(host, "data"))
+
+    def create_backup(self, host: int) -> None:
+        shutil.copytree(self.get_path(host, "data"), self.get_path(host, "backup"))
+
+    def restore_backup(self, host: int) -> None:
+        self.erase_data_directory(host)
+        self.get_path(host, "backup").rename(self.get_path(host, "data"))
+
+    def restart_host(self, host: int) -> None:
+        self.stop_host(host)
+        self.start_host(host)
+
+    def restart_hosts_in_turn(self, hosts) -> None:
+        """Follows docs/operations.md. It upgrades the hosts if `build_directory` has changed."""
+        for host in hosts:
+            self.require_repair()
+            self.run_command(host, "drain", "--timeout", "1s")
+            self.restart_host(host)
+        self.require_repair()
+
+    def start_release(self, build_directory: Path, hosts) -> None:
+        """Starts `hosts` with an earlier release. Later starts use the build under test."""
+        current_directory, self.build_directory = self.build_directory, build_directory.resolve()
+        self.start_hosts(hosts)
+        self.build_directory = current_directory
+        self.require_repair()
+
+    def get_history_state(self, host: int) -> str:
+        return json.loads(self.run_command(host, "metrics", "--json").stdout)["history"]["state"]
+
+    def recover_hosts(self, *flags: str, hosts=None) -> list[int]:
+        """Runs `coflow recover` on each host that asks for it, until all are ready. Returns those."""
+        hosts, recovered_hosts, errors = list(hosts or self.processes), [], {}
+
+        def recover_waiting_hosts() -> bool:
+            states = {host: self.get_history_state(host) for host in hosts}
+            for host in [host for host in hosts if states[host] == "needs_recovery"]:
+                result = self.run_command(host, "recover", *flags)
+                errors[host] = result.stderr
+                recovered_hosts.extend([host] * (result.returncode == 0))
+            return set(states.values()) == {"ready"}
+
+        if not wait_until(recover_waiting_hosts, 60):
+            states = {host: self.get_history_state(host) for host in hosts}
+            raise SetupError(f"the hosts are {states} after coflow recover, which gave {errors}")
+        print("recovered hosts:", recovered_hosts)
+        return recovered_hosts
 
     def reload_host(self, host, listed_hosts=None):
         if listed_hosts is not None:
@@ -190,6 +248,10 @@ class Cluster:
         """Returns whether REPAIR_GAUGES became 0 on every running host."""
         return wait_until(lambda: not self.get_nonzero_gauges(), timeout, 0.2)
 
+    def require_repair(self) -> None:
+        if not self.wait_for_repair():
+            raise SetupError(f"the gauges stay at {self.get_nonzero_gauges()}")
+
     def get_client(self, host):
         import coflow
 
@@ -207,6 +269,16 @@ class Cluster:
         payload = make_payload(coflow_id, 0, size)
         self.get_client(sender).send(spec, 0, payload, receiver).wait(timeout + 10)
         return spec, payload
+
+    def check_new_coflow(self, coflow_id: int, sender: int, receiver: int) -> str | None:
+        """Returns None if a new coflow completes and delivers its bytes, and otherwise the error."""
+        import coflow
+
+        try:
+            flow = self.store_coflow(coflow_id, receiver, sender, receiver)
+        except (coflow.CoflowError, TimeoutError) as error:
+            return f"{type(error).__name__}: {error}"
+        return self.check_flow(receiver, *flow)
 
     def check_flow(self, receiver, spec, payload):
         """Returns None if `receiver` delivers `payload` as flow 0, and otherwise the error."""

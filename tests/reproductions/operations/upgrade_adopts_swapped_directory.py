@@ -3,7 +3,8 @@
 
 Three hosts run 0.3.0 (--old-build-directory). Host 0 leads a coflow with one flow for each of the
 hosts 1 and 2, whose data directories are swapped during the upgrade. Each must refuse to start, or
-fail the Read, or return its own flow. With --control, the directories are not swapped.
+fail the Read, or return its own flow. With --control, the directories are not swapped, and each
+must return its own flow.
 """
 
 import subprocess
@@ -14,6 +15,20 @@ from support import make_payload, require_condition, run_scenario
 
 HOSTS = range(3)
 LEAD, RECEIVERS = 0, (1, 2)
+
+
+def list_flows(host: int) -> dict[int, bytes]:
+    return {host: make_payload(1, host, 50_000)}
+
+
+def read_flows(cluster, host: int, spec, **options) -> dict[int, bytes] | Exception:
+    import coflow
+
+    try:
+        flows = cluster.get_client(host).read(spec, **options).flows
+    except coflow.CoflowError as error:
+        return error
+    return {flow_id: bytes(payload) for flow_id, payload in flows.items()}
 
 
 def check_upgrade(cluster, options):
@@ -29,7 +44,7 @@ def check_upgrade(cluster, options):
     sends = []
     for host in RECEIVERS:
         path = cluster.directory / f"source-{host}"
-        path.write_bytes(make_payload(1, host, 50_000))
+        path.write_bytes(list_flows(host)[host])
         sends.append(
             subprocess.Popen(cluster.make_command(LEAD, "send", spec, host, path, "--to", host))
         )
@@ -49,14 +64,23 @@ def check_upgrade(cluster, options):
     for host in HOSTS:
         cluster.start_host(host, waits=False)
     time.sleep(5)
+    spec = coflow.Spec(spec)
     for host in RECEIVERS:
-        try:
-            flow_ids = list(cluster.get_client(host).read(coflow.Spec(spec)).flows)
-        except coflow.CoflowError as error:
-            print(f"host {host}: {error}")
-            continue
-        if flow_ids != [host]:
-            return f"host {host} returns the flows {flow_ids} as complete, instead of {[host]}"
+        flows = read_flows(cluster, host, spec)
+        print(f"host {host}: {list(flows) if isinstance(flows, dict) else flows}")
+        if options.erase_sender:
+            if not isinstance(flows, coflow.OutcomeUnknownError):
+                return f"host {host} does not quarantine a directory that no sender confirms"
+            owner = host if options.control else sum(RECEIVERS) - host
+            if read_flows(cluster, host, spec, allow_unknown_status=True) != list_flows(owner):
+                return f"with allow_unknown_status, host {host} lacks its directory's flow"
+            if not options.control:
+                continue
+            recovered = cluster.run_command(host, "recover", "--assume-current")
+            require_condition(recovered.returncode == 0, f"recover: {recovered.stderr}")
+            flows = read_flows(cluster, host, spec)
+        if flows != list_flows(host) and (options.control or isinstance(flows, dict)):
+            return f"host {host} does not return its own flow"
     return None
 
 

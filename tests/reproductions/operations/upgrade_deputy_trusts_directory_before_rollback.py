@@ -11,7 +11,7 @@ import signal
 import time
 from pathlib import Path
 
-from support import require_condition, run_scenario
+from support import run_scenario
 
 HOSTS = range(4)
 RESTORED_HOST, CRASHED_HOST = 0, 3
@@ -19,27 +19,6 @@ RESTORED_HOST, CRASHED_HOST = 0, 3
 
 def add_options(parser) -> None:
     parser.add_argument("--previous-build-directory", type=Path, required=True)
-
-
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
-
-
-def restart_hosts_in_turn(cluster) -> None:
-    for host in HOSTS:
-        wait_for_gauges(cluster)
-        cluster.run_command(host, "drain", "--timeout", "1s")
-        cluster.stop_host(host)
-        cluster.start_host(host)
-    wait_for_gauges(cluster)
-
-
-def start_previous_release(cluster, options) -> None:
-    build_directory = cluster.build_directory
-    cluster.build_directory = options.previous_build_directory.resolve()
-    cluster.start_hosts(HOSTS)
-    cluster.build_directory = build_directory
-    wait_for_gauges(cluster)
 
 
 def store_flows(cluster, first_id: int) -> list:
@@ -54,24 +33,24 @@ def read_flows(cluster, flows: list) -> dict[int, str]:
 
 
 def check_restore(cluster, options) -> str | None:
-    start_previous_release(cluster, options)
-    restart_hosts_in_turn(cluster)
+    cluster.start_release(options.previous_build_directory, HOSTS)
+    cluster.restart_hosts_in_turn(HOSTS)
     for first_id in range(10, 100, 10):
         for host, spec, _ in store_flows(cluster, first_id):
             cluster.get_client(host).release(spec)
-    restart_hosts_in_turn(cluster)
+    cluster.restart_hosts_in_turn(HOSTS)
 
     for host in HOSTS:
         cluster.run_command(host, "drain", "--timeout", "3s")
     for host in HOSTS:
         cluster.stop_host(host)
         cluster.get_path(host, "data").rename(cluster.get_path(host, "backup"))
-    start_previous_release(cluster, options)
+    cluster.start_release(options.previous_build_directory, HOSTS)
     flows = store_flows(cluster, 100)
-    restart_hosts_in_turn(cluster)
+    cluster.restart_hosts_in_turn(HOSTS)
     flows += store_flows(cluster, 200)
     time.sleep(5)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
     cluster.stop_host(CRASHED_HOST, signal.SIGKILL)
     cluster.stop_host(RESTORED_HOST)

@@ -23,19 +23,6 @@ def add_options(parser) -> None:
     parser.add_argument("--previous-build-directory", type=Path, required=True)
 
 
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
-
-
-def restart_hosts_in_turn(cluster, hosts: range) -> None:
-    for host in hosts:
-        wait_for_gauges(cluster)
-        cluster.run_command(host, "drain", "--timeout", "1s")
-        cluster.stop_host(host)
-        cluster.start_host(host)
-    wait_for_gauges(cluster)
-
-
 def start_previous_release(cluster, options, hosts: range) -> None:
     build_directory = cluster.build_directory
     cluster.build_directory = options.previous_build_directory.resolve()
@@ -43,7 +30,7 @@ def start_previous_release(cluster, options, hosts: range) -> None:
         cluster.write_cluster_file(host, HOSTS)
         cluster.start_host(host)
     cluster.build_directory = build_directory
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
 
 def store_flows(cluster, first_id: int) -> list:
@@ -55,11 +42,11 @@ def store_flows(cluster, first_id: int) -> list:
 
 def check_return(cluster, options) -> str | None:
     start_previous_release(cluster, options, HOSTS)
-    restart_hosts_in_turn(cluster, HOSTS)
+    cluster.restart_hosts_in_turn(HOSTS)
     for first_id in range(10, 100, 10):
         for host, spec, _ in store_flows(cluster, first_id):
             cluster.get_client(host).release(spec)
-    restart_hosts_in_turn(cluster, HOSTS)
+    cluster.restart_hosts_in_turn(HOSTS)
     time.sleep(3)
     cluster.stop_host(ABSENT_HOST, signal.SIGKILL)
 
@@ -70,10 +57,10 @@ def check_return(cluster, options) -> str | None:
         cluster.erase_data_directory(host)
     start_previous_release(cluster, options, RUNNING_HOSTS)
     flows = store_flows(cluster, 100)
-    restart_hosts_in_turn(cluster, RUNNING_HOSTS)
+    cluster.restart_hosts_in_turn(RUNNING_HOSTS)
     flows += store_flows(cluster, 200)
     time.sleep(5)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     require_condition(
         not any(cluster.check_flow(*flow) for flow in flows), "a flow is lost before the trigger"
     )

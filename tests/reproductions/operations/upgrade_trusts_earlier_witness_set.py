@@ -21,27 +21,6 @@ def add_options(parser) -> None:
     parser.add_argument("--previous-build-directory", type=Path, required=True)
 
 
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
-
-
-def restart_hosts_in_turn(cluster) -> None:
-    for host in HOSTS:
-        wait_for_gauges(cluster)
-        cluster.run_command(host, "drain", "--timeout", "1s")
-        cluster.stop_host(host)
-        cluster.start_host(host)
-    wait_for_gauges(cluster)
-
-
-def start_previous_release(cluster, options) -> None:
-    build_directory = cluster.build_directory
-    cluster.build_directory = options.previous_build_directory.resolve()
-    cluster.start_hosts(HOSTS)
-    cluster.build_directory = build_directory
-    wait_for_gauges(cluster)
-
-
 def store_flows(cluster, first_id: int) -> list:
     return [
         (host, *cluster.store_coflow(first_id + host, host, (host + 1) % len(HOSTS), host))
@@ -54,8 +33,8 @@ def read_flows(cluster, flows: list) -> dict[int, str]:
 
 
 def check_restore(cluster, options) -> str | None:
-    start_previous_release(cluster, options)
-    restart_hosts_in_turn(cluster)
+    cluster.start_release(options.previous_build_directory, HOSTS)
+    cluster.restart_hosts_in_turn(HOSTS)
     for first_id in range(10, 100, 10):
         for host, spec, _ in store_flows(cluster, first_id):
             cluster.get_client(host).release(spec)
@@ -71,21 +50,21 @@ def check_restore(cluster, options) -> str | None:
     for host in HOSTS:
         cluster.stop_host(host)
         cluster.get_path(host, "data").rename(cluster.get_path(host, "backup"))
-    start_previous_release(cluster, options)
+    cluster.start_release(options.previous_build_directory, HOSTS)
     flows = store_flows(cluster, 100)
-    restart_hosts_in_turn(cluster)
+    cluster.restart_hosts_in_turn(HOSTS)
     flows += store_flows(cluster, 200)
     time.sleep(5)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
     cluster.stop_host(RESTORED_HOST)
     cluster.erase_data_directory(RESTORED_HOST)
     if not options.control:
         cluster.get_path(RESTORED_HOST, "backup").rename(cluster.get_path(RESTORED_HOST, "data"))
     cluster.start_host(RESTORED_HOST)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     time.sleep(10)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     # The set on the disk of RESTORED_HOST can itself have an erased_version above its watermark.
     if errors := read_flows(cluster, flows):
         return f"acknowledged flows are lost by the restore alone, by receiver: {errors}"
@@ -93,7 +72,7 @@ def check_restore(cluster, options) -> str | None:
     cluster.stop_host(EMPTIED_HOST)
     cluster.erase_data_directory(EMPTIED_HOST)
     cluster.start_host(EMPTIED_HOST)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     if errors := read_flows(cluster, flows):
         return f"acknowledged flows are lost, by receiver: {errors}"
     return None

@@ -1,11 +1,9 @@
 #!/usr/bin/python3
-"""O5, O14: after a removal on 0.5.0, the rolling upgrade stops with lagging_witnesses at 1.
+"""O5, O14: after a removal on 0.6.0, the gauges return to 0 at each step of the rolling upgrade.
 
-Host 0 is drained and removed on 0.5.0. One witness is upgraded at once, and keeps the replica.
-The other hosts follow after copy_retention, when 0.5.0 has discarded theirs. The deputy is then
-elected, but cannot catch up while the third witness runs 0.5.0. With --control, the first witness
-waits as well.
---previous-build-directory is a build of 0.5.0.
+Host 0 is drained and removed on 0.6.0. One witness is upgraded at once, and keeps the replica.
+The other hosts follow after copy_retention. With --control, the first witness waits as well.
+--latest-build-directory is a build of 0.6.0.
 """
 
 import time
@@ -22,13 +20,13 @@ REPAIR_TIMEOUT_SECONDS = 75  # 2.5 times host_loss_timeout.
 
 
 def add_options(parser):
-    parser.add_argument("--previous-build-directory", type=Path)
+    parser.add_argument("--latest-build-directory", type=Path)
 
 
 def check_upgrade(cluster, options):
-    require_condition(options.previous_build_directory, "--previous-build-directory is required")
+    require_condition(options.latest_build_directory, "--latest-build-directory is required")
     new_build_directory = cluster.build_directory
-    cluster.build_directory = options.previous_build_directory.resolve()
+    cluster.build_directory = options.latest_build_directory.resolve()
     cluster.start_hosts(HOSTS)
     spec, _ = cluster.store_coflow(1, 4, 4, REMOVED_HOST)
     cluster.get_client(REMOVED_HOST).release(spec)

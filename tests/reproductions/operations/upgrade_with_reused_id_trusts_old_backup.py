@@ -24,15 +24,11 @@ def add_options(parser) -> None:
     parser.add_argument("--previous-build-directory", type=Path, required=True)
 
 
-def wait_for_gauges(cluster) -> None:
-    require_condition(cluster.wait_for_repair(), f"the gauges are {cluster.get_nonzero_gauges()}")
-
-
 def restart_host(cluster, host: int) -> None:
     cluster.run_command(host, "drain", "--timeout", "1s")
     cluster.stop_host(host)
     cluster.start_host(host)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
 
 def reuse_host_id(cluster) -> None:
@@ -42,19 +38,19 @@ def reuse_host_id(cluster) -> None:
     cluster.erase_data_directory(REUSED_HOST)
     for host in OTHER_HOSTS:
         cluster.reload_host(host, OTHER_HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     time.sleep(COPY_RETENTION_SECONDS + 10)
     for host in OTHER_HOSTS:
         cluster.reload_host(host, HOSTS)
     cluster.start_host(REUSED_HOST)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
 
 def check_restore(cluster, options) -> str | None:
     build_directory = cluster.build_directory
     cluster.build_directory = options.previous_build_directory.resolve()
     cluster.start_hosts(HOSTS)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     for coflow_id in range(1, 5):
         restart_host(cluster, REUSED_HOST)
         spec, _ = cluster.store_coflow(coflow_id, SENDER, SENDER, REUSED_HOST)
@@ -65,7 +61,7 @@ def check_restore(cluster, options) -> str | None:
     cluster.stop_host(RESTORED_HOST)
     shutil.copytree(data_directory, backup_directory)
     cluster.start_host(RESTORED_HOST)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
     reuse_host_id(cluster)
 
     cluster.build_directory = build_directory
@@ -73,7 +69,7 @@ def check_restore(cluster, options) -> str | None:
         restart_host(cluster, host)
     spec, payload = cluster.store_coflow(100, SENDER, SENDER, REUSED_HOST)
     time.sleep(5)
-    wait_for_gauges(cluster)
+    cluster.require_repair()
 
     cluster.stop_host(RESTORED_HOST)
     cluster.erase_data_directory(RESTORED_HOST)

@@ -14,7 +14,6 @@ from upgrade_after_rollback_erases_flows_of_050 import (
     RESTORED_HOST,
     add_options,
     check_restore,
-    wait_for_gauges,
 )
 
 FREE_BYTES = 200_000
@@ -27,7 +26,7 @@ def check_upgrade(cluster, options, frees_space: bool = True) -> str | None:
     def upgrade_hosts(cluster) -> None:
         filler_path = mount_point / "filler"
         for host in reversed(HOSTS):
-            wait_for_gauges(cluster)
+            cluster.require_repair()
             cluster.stop_host(host)
             if host == RESTORED_HOST:
                 filler_path.write_bytes(bytes(shutil.disk_usage(mount_point).free - FREE_BYTES))
@@ -36,7 +35,7 @@ def check_upgrade(cluster, options, frees_space: bool = True) -> str | None:
         if frees_space:
             filler_path.unlink()
         time.sleep(3)
-        wait_for_gauges(cluster)
+        cluster.require_repair()
 
     try:
         return check_restore(cluster, options, upgrade_hosts)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """B1, S1: in a cluster of one, a coflow completes although the host has found a flow missing.
 
-One host with default settings. Flow 0 of two arrives, and its blob is deleted. 3 s later, flow 1 is
+One host with allow_single_copy. Flow 0 of two arrives, and its blob is deleted. 3 s later, flow 1 is
 sent. The host checks its blobs before it reports, and docs/guarantees.md says: "A coflow does not
 complete while a receiver knows that it lacks a flow."
 
@@ -17,7 +17,7 @@ def check_promise():
     import coflow
 
     payloads = support.generate_payloads([2_000_000] * 2)
-    with support.Cluster(arguments.build_directory, 1) as cluster:
+    with support.Cluster(arguments.build_directory, 1, ["allow_single_copy = true"]) as cluster:
         cluster.start_hosts()
         client = cluster.get_client(0)
         spec = client.create_spec(1, list(payloads), timeout=15)

@@ -15,7 +15,7 @@ HOST = 0
 
 
 def run_scenario(context):
-    cluster = support.Cluster(context, 1, ["link_mbps = 100"])
+    cluster = support.Cluster(context, 1, ["link_mbps = 100", "allow_single_copy = true"])
     cluster.start_hosts()
     payloads = [support.generate_payload(1, 40 * MIB), b"last flow"]
     client = context.cleanups.enter_context(cluster.connect_client(HOST))

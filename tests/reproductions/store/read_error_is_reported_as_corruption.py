@@ -13,7 +13,7 @@ from support import log_step
 
 
 def run_scenario(context):
-    cluster = support.Cluster(context, 1)
+    cluster = support.Cluster(context, 1, ["allow_single_copy = true"])
     cluster.start_hosts()
     payloads = [support.generate_payload(1, 50_000)]
     spec = cluster.store_flows(0, 0, payloads)

@@ -4,7 +4,8 @@
 Host 0 opens eight coflows on 0.3.0 (--old-build-directory). Five hosts are backed up and upgraded, and the
 coflows complete. All but host 1, which is down, return to 0.3.0 and their backups. The coflows that 0.3.0
 resumes complete again, and are released. All hosts are upgraded again once 0.3.0 has no record of them.
-With --control, host 1 is restored too.
+The receiver's directory must be refused (K920), and an empty one must then serve new coflows without
+delivering the released ones. With --control, host 1 is restored too.
 """
 
 import argparse
@@ -58,9 +59,25 @@ def check_upgrade(
     # A tombstone outlasts the deadline by retry_period plus copy_retention.
     time.sleep(max(0, deadline - time.monotonic()) + 40)
     upgrades.start_new_release()
-    errors = [upgrades.check_flow(RECEIVER, *entry) for entry in payloads.items()]
-    print("Reads:", errors)
-    return f"{errors.count(None)} released flows are delivered again" if None in errors else None
+
+    def read_flows() -> list[str | None]:
+        errors = [upgrades.check_flow(RECEIVER, *entry) for entry in payloads.items()]
+        print("Reads:", errors)
+        return errors
+
+    errors = read_flows()
+    if None not in errors and not options.control:
+        if not all(error.startswith("UnavailableError") for error in errors):
+            return f"the directory is not refused: {errors[0]}"
+        for host in PRESENT_HOSTS:
+            cluster.stop_host(host)
+            cluster.erase_data_directory(host)
+            cluster.start_host(host)
+        cluster.recover_hosts()
+        errors = read_flows()
+    if None in errors:
+        return f"{errors.count(None)} released flows are delivered again"
+    return cluster.check_new_coflow(100, SENDER, RECEIVER)
 
 
 if __name__ == "__main__":

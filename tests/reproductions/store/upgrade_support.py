@@ -25,27 +25,26 @@ class Upgrades:
         for host in list(self.cluster.processes):
             self.cluster.stop_host(host)
 
-    def start_hosts(self, build_directory, hosts, command_prefix=(), delay=0):
+    def start_hosts(self, build_directory, hosts, delay=0):
         self.stop_hosts()
         time.sleep(delay)
         self.cluster.build_directory = build_directory
         for host in reversed(hosts):
             self.cluster.write_cluster_file(host, HOSTS)
-            self.cluster.start_host(host, command_prefix=command_prefix)
+            self.cluster.start_host(host)
         time.sleep(3)
 
     def start_old_release(self, hosts=HOSTS):
         self.start_hosts(self.old_build_directory, hosts)
 
-    def start_new_release(self, confirms_rollback=False, delay=0):
+    def start_new_release(self, delay=0):
         """Leaves all hosts stopped for `delay` seconds first."""
-        prefix = ["sh", "-c", 'exec "$0" "$@" --confirm-rollback'] if confirms_rollback else []
-        self.start_hosts(self.new_build_directory, HOSTS, prefix, delay)
+        self.start_hosts(self.new_build_directory, HOSTS, delay)
 
     def create_backups(self, hosts):
         self.stop_hosts()
         for host in hosts:
-            shutil.copytree(*(self.cluster.get_path(host, name) for name in ("data", "backup")))
+            self.cluster.create_backup(host)
 
     def restore_backups(self, hosts):
         self.stop_hosts()
