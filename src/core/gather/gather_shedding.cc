@@ -5,7 +5,6 @@ namespace {
 
 // A handler that runs for this long costs as much as a call's datagrams.
 constexpr std::chrono::duration<double> kHandlerTimePerFlowCost = 100us;
-constexpr int kMaxProbeCount = 2;  // For each expired gather.
 // An error after this share of the timeout is an expiry: a nested gather ends at 90% of it.
 constexpr double kLateErrorShare = 0.85;
 
@@ -87,7 +86,6 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
     return;
   }
   Peers& peers = ports.GetPeers();
-  int probe_count = 0;
   std::vector<HostDelay> delays;
   delays.reserve(table.GetSize());
   const Duration lead_delay = query.age + request.callback_delay;
@@ -101,13 +99,11 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
                         is_late_error || delay >= request.timeout, handler_time});
     } else if (has_failed && age >= request.timeout && shard.state > ShardState::kUngranted) {
       const Duration delay = lead_delay + services.now - shard.GetDueTime({});
-      if (peers.IsResponsive(shard.host, start_time))
+      // A dead host is no sign of an overload.
+      if (peers.IsResponsive(shard.host, start_time) ||
+          table.GetHostDelay(shard) > Duration::zero())
         delays.push_back(
             {shard.host, std::clamp<Duration>(delay, 0s, request.timeout), /*has_expired=*/true});
-      // A host whose calls all expire sends nothing, so only a Ping tells it from a dead one.
-      if (peers.GetLastDatagramTime(shard.host) <= start_time && probe_count++ < kMaxProbeCount) {
-        peers.ProbePeer(shard.host, request.timeout / 2);
-      }
     }
   }
   if (delays.empty()) return;

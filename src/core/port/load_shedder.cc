@@ -254,6 +254,7 @@ void LoadShedder::AddSamples(const Query& query, Service& service,
     AddLeadSample(id, service, sample, load);
   }
   AddHostSamples(query, service, sample, load, delays);
+  if (!delays.empty()) table_.SendUpdate(std::ranges::min(delays, {}, &HostDelay::delay).host);
 }
 
 // If every host of the query is late, as are this lead's other queries, the cause may be the lead,

@@ -107,7 +107,7 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
                standing_delay_ + std::min(interval, Scale(timeout_, tuning.max_delay_step)));
   peak_delay_ = threshold_ ? std::max(peak_delay_, standing_delay_) : standing_delay_;
   const bool is_overloaded =
-      sample.has_expired && ComputeQueueing(standing_delay_) > tuning.start_queueing;
+      sample.has_expired && ComputeQueueing(standing_delay_) >= tuning.start_queueing;
   expired_share_ +=
       ((is_overloaded ? 1 : 0) - expired_share_) * ComputeWeight(elapsed, tuning.expiry_window);
   if (threshold_) {

@@ -64,6 +64,10 @@ class OverloadController {
   [[nodiscard]] bool IsShedding(Time now) const { return threshold_ && !IsStale(now); }
   // It sheds, or a few more slow samples would make it shed.
   [[nodiscard]] bool IsActive(Time now) const;
+  // The same, and a query has just expired in its queue.
+  [[nodiscard]] bool IsSuspect(Time now) const {
+    return expired_share_ > 0 && HasQueue() && now < update_time_ + GetTimeUnit();
+  }
   [[nodiscard]] Time GetUpdateTime() const { return update_time_; }
   [[nodiscard]] Duration GetStandingDelay() const { return standing_delay_; }
   [[nodiscard]] Duration GetBaseline() const { return baseline_; }

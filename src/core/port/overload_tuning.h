@@ -18,7 +18,7 @@ struct OverloadTuning {
   // The slowest of many equally loaded hosts waits at most this many times as long as the median.
   double tail_factor = 3;
   // The standing delay rises no faster than time, and by at most this much for one sample.
-  double max_delay_step = 0.5;
+  double max_delay_step = 0.3;
   // The first query to end is the fastest of many, or it may already have waited in a queue.
   double initial_baseline_factor = 3;
   double max_initial_baseline = 0.3;
@@ -35,7 +35,7 @@ struct OverloadTuning {
   double expiry_window = 1;
   // ...or if a busy lead, which runs this many queries, predicts this queueing for the next one.
   double busy_running_count = 16;
-  double surge_queueing = 2;
+  double surge_queueing = 1.5;
   // Added to both counts of running queries whose ratio makes that prediction, since few are noisy.
   double prior_running_count = 4;
   // A query that has waited for longer at its lead, as in a pause, does not count as running.
@@ -48,15 +48,15 @@ struct OverloadTuning {
   double demoted_time_window = 4;
 
   // The queueing that the user with the largest share is held to, and one with no share.
-  double target_queueing = 0.1;
+  double target_queueing = 0.15;
   double light_user_target_queueing = 0.6;
   // The gain of a lead with no running query, and with many. Only many show the queue without a
   // lag, which a high gain needs. Without them, the gains halve at this lag, up to the maximum.
-  double min_proportional_gain = 1.5;
+  double min_proportional_gain = 3;
   double max_proportional_gain = 8;
-  double integral_gain = 0.5;
+  double integral_gain = 0.65;
   double half_gain_lag = 0.5;
-  double max_lag = 6;
+  double max_lag = 2;
   // The integral term's error is the logarithm of the target over the queueing, up to this value.
   double max_error = 1.6;
   // Each term lowers the threshold by at most this, which admits 1% of the queries. The threshold

@@ -8,7 +8,8 @@ constexpr Duration kThresholdInterval = 5ms;
 constexpr Duration kThresholdHopAge = 3ms;
 constexpr int kReportsPerTimeout = 4;
 constexpr size_t kMaxThresholdCount = 4096;
-// A datagram carries this many states about its sender, and as many about other hosts.
+// A datagram carries this many states about its sender, and as many thresholds and suspects
+// among the other hosts.
 constexpr size_t kMaxCarriedCount = 2;
 
 }  // namespace
@@ -55,13 +56,17 @@ void ThresholdTable::Publish(const ThresholdScope& scope, const OverloadControll
   if (entry == nullptr) return;
   entry->controller = controller;
   entry->author = services_.options.host;
-  // One lead seldom calls a host often enough to find its overload, so the host collects the
-  // evidence of all leads.
-  if (scope.role == HostRole::kParticipant && !controller.IsShedding(services_.now) &&
-      services_.now >= entry->next_report_time) {
-    entry->next_report_time = services_.now + controller.GetTimeUnit() / kReportsPerTimeout;
-    transmitter_.Post(scope.host, MakeFrame(scope, *entry));
-  }
+  const bool is_shared = scope.host != services_.options.host;
+  if (is_shared && (controller.IsShedding(services_.now) || controller.IsSuspect(services_.now)))
+    unsent_scope_ = scope;
+}
+
+void ThresholdTable::SendUpdate(HostId peer) {
+  const std::optional<ThresholdScope> scope = std::exchange(unsent_scope_, std::nullopt);
+  if (!scope || peer == scope->host || services_.now < next_update_time_) return;
+  const Entry& entry = entries_.at(*scope);
+  next_update_time_ = services_.now + entry.controller.GetTimeUnit() / kReportsPerTimeout;
+  transmitter_.Post(peer, MakeFrame(*scope, entry));
 }
 
 ThresholdFrame ThresholdTable::MakeFrame(const ThresholdScope& scope, const Entry& entry) const {
@@ -77,10 +82,12 @@ ThresholdFrame ThresholdTable::MakeFrame(const ThresholdScope& scope, const Entr
 void ThresholdTable::Poll() {
   const Time now = services_.now;
   if (entries_.empty() || now < poll_time_ + kThresholdInterval) return;
+  unsent_scope_.reset();
   shares_.Decay(now - std::exchange(poll_time_, now));
   absl::erase_if(entries_, [&](const auto& pair) { return !pair.second.controller.IsActive(now); });
   std::vector<ThresholdScope> own_scopes;
   std::vector<ThresholdScope> other_scopes;
+  std::vector<ThresholdScope> suspect_scopes;
   for (const auto& [scope, entry] : entries_) {
     if (scope.host == services_.options.host) {
       own_scopes.push_back(scope);
@@ -89,10 +96,14 @@ void ThresholdTable::Poll() {
                 shares_.ComputeLocalShare(scope.uid))) {
       // The state of one lead is returned only for its `user_share`.
       other_scopes.push_back(scope);
+    } else if (scope.role == HostRole::kParticipant && entry.controller.IsSuspect(now)) {
+      // One lead seldom calls a host often enough to find its overload, so the next continues.
+      suspect_scopes.push_back(scope);
     }
   }
   std::vector<std::byte> frames;
-  for (const auto& scopes : {std::span(own_scopes), std::span(other_scopes)}) {
+  for (const auto& scopes :
+       {std::span(own_scopes), std::span(other_scopes), std::span(suspect_scopes)}) {
     for (size_t index = 0; index < std::min(scopes.size(), kMaxCarriedCount); ++index) {
       const ThresholdScope& scope = scopes[(rotation_index_ + index) % scopes.size()];
       EncodeFrame(frames, MakeFrame(scope, entries_.at(scope)));

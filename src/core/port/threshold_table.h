@@ -21,6 +21,9 @@ class ThresholdTable {
   void HandleFrame(HostId peer, const ThresholdFrame& frame);
   // Stores and publishes `controller`, which this host has just updated.
   void Publish(const ThresholdScope& scope, const OverloadController& controller);
+  // A lead with few queries may send no datagram for a long time. So this sends the last published
+  // state that others need to `peer`, which must not be a slow host.
+  void SendUpdate(HostId peer);
   // Drops the inactive controllers, and chooses those that the next datagrams carry.
   void Poll();
 
@@ -43,7 +46,6 @@ class ThresholdTable {
   struct Entry {
     OverloadController controller;
     HostId author = kUnknownHost;  // The lead that last updated it.
-    Time next_report_time = Time::min();
   };
 
   // Null if the table is full.
@@ -55,6 +57,8 @@ class ThresholdTable {
   Transmitter& transmitter_;
   UserShares shares_;
   absl::btree_map<ThresholdScope, Entry> entries_;
+  std::optional<ThresholdScope> unsent_scope_;
+  Time next_update_time_;
   Time poll_time_;
   size_t rotation_index_ = 0;
 };
