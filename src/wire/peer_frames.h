@@ -54,7 +54,9 @@ struct PongFrame {
   Time sent_time;                 // On the responder's clock.
   Duration hold_time{};           // For how long the Ping waited in the responder's socket.
   uint64_t capabilities = 0;      // The responder's; see Capability.
-  uint64_t directory_id = 0;      // The responder's DirectoryId.
+  // The responder's DirectoryId, until `coflow recover` replaces it with a random value. 0 without
+  // a data directory, and from release 0.6.0.
+  uint64_t continuity_id = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -63,9 +65,9 @@ struct PongFrame {
                    has_failed_disk, has_other_address);
     codec(ping, sent_time, hold_time);
     codec.Require(hold_time >= Duration::zero());
-    const bool has_directory = Codec::kIsDecoder || directory_id != 0;
+    const bool has_directory = Codec::kIsDecoder || continuity_id != 0;
     if (has_directory || capabilities != 0) SerializeTrailingFields(codec, capabilities);
-    if (has_directory) SerializeTrailingFields(codec, Fixed64{directory_id});
+    if (has_directory) SerializeTrailingFields(codec, Fixed64{continuity_id});
   }
 };
 

@@ -24,13 +24,13 @@ struct LogPosition {
 inline constexpr size_t kMaxLogPositionCount = 4;
 
 struct ReceiverState {
-  uint64_t directory_id = 0;  // 0 if it is unknown.
+  uint64_t continuity_id = 0;  // See PongFrame; 0 if it is unknown.
   // At most one for each incarnation. They follow the manifests of the successes that it reported.
   std::vector<LogPosition> positions;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{directory_id}, positions);
+    codec(Fixed64{continuity_id}, positions);
     codec.Require(positions.size() <= kMaxLogPositionCount);
   }
 };

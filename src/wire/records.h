@@ -222,15 +222,16 @@ struct MissingFlowReleaseRecord {
   }
 };
 
-// kIncarnation, with the boot id as the key: the start of an incarnation.
+// kIncarnation, with the boot id as the key: the start of an incarnation. The last one counts.
 struct IncarnationRecord {
   uint64_t directory_id = 0;
   LogSequence start_sequence = 0;  // The last one that earlier incarnations left in the log.
   LogSequence directory_start_sequence = 0;  // The last one from before the id of the directory.
+  uint64_t continuity_id = 0;                // See PongFrame.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{directory_id}, start_sequence, directory_start_sequence);
+    codec(Fixed64{directory_id}, start_sequence, directory_start_sequence, Fixed64{continuity_id});
   }
 };
 

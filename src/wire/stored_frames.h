@@ -413,6 +413,7 @@ struct KeyedOutcome {
 struct ErasureEvidence {
   std::vector<LogPosition> positions;  // In a heartbeat: the holder's, of earlier incarnations.
   // The others are set in a response.
+  uint64_t continuity_id = 0;   // See PongFrame.
   bool is_rolled_back = false;  // The receiver's log lacks one of those positions.
   uint64_t log_sequence = 0;    // Of the current LogPosition, or 0.
   uint64_t release_mask = 0;    // A bit for each key whose release by a job is recorded.
@@ -422,7 +423,8 @@ struct ErasureEvidence {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(positions, is_rolled_back, log_sequence, release_mask, orphan_mask);
+    codec(positions, Fixed64{continuity_id}, is_rolled_back, log_sequence, release_mask,
+          orphan_mask);
     codec.Require(positions.size() <= kMaxLogPositionCount);
   }
 };

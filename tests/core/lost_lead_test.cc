@@ -57,6 +57,7 @@ TEST_F(LostLeadTest, PruneFreesEveryKindOfHoldingOfARemovedLead) {
     Send(coflow, coflow.flows[0], kFlowSize);
     cluster->RunFor(500ms);
     GetHost(0).Kill();
+    cluster->RunFor(2s);
     if (variant / 16 == 1) Restart(receiver);
     cluster->RunFor(10s);
     GetHost(receiver).SetDraining((variant & 8) != 0);

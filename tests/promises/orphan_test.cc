@@ -152,6 +152,20 @@ TEST_F(OrphanTest, RollbackIsNoticedAlthoughTheReceiverHasWrittenMoreAndRestarte
   ExpectOrphans(holder, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
 }
 
+// The second holder gets its copy only once the receiver has its new directory.
+TEST_F(OrphanTest, RecoveryWithoutTheManifestErasesNoEarlierCopy) {
+  Coflow coflow = StoreFlows(1, kFlowBytes);
+  for (HostId host = 0; host <= 3; ++host) LoseHost(host);
+  StartHosts({0, 1, 2, 3});
+  cluster->RunFor(10ms);
+  EXPECT_EQ(GetError(Send(coflow, {0, 0, 4}, kFlowBytes)), ErrorCode::kOutcomeUnknown);
+  ASSERT_EQ(GetHost(4).GetMetrics().held_copies, 1U);
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  cluster->RunFor(60s);
+  for (const HostId holder : {4, 5})
+    ExpectOrphans(holder, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
 TEST_F(OrphanTest, PartnerOfALostHolderKeepsTheMirroredCopy) {
   const Coflow coflow = StoreFlows(1, kFlowBytes);
   GetHost(0).Kill();

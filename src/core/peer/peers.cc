@@ -261,7 +261,7 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
                  .sent_time = services_.now,
                  .hold_time = services_.socket_delay,
                  .capabilities = kOwnCapabilities,
-                 .directory_id = services_.options.directory_id};
+                 .continuity_id = continuity_id_};
   if (!is_verified || entry.state != HandshakeState::kEstablished) {
     entry.last_probe_time = services_.now;
     pong.ping = MakePing(origin.peer);
@@ -289,7 +289,7 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
   entry.unanswered_ping_count = 0;
   entry.has_failed_disk = frame.has_failed_disk;
-  entry.directory_id = frame.directory_id;
+  entry.continuity_id = frame.continuity_id;
   if (!entry.has_failed_disk) entry.last_heard_time = services_.now;
   entry.clock.AddSample(services_.now, frame.sent_time);
   if (is_fresh) {

@@ -67,10 +67,11 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] BootId GetBootId(HostId peer) const;
   // Whether that incarnation has announced `capability`. False until it is verified.
   [[nodiscard]] bool HasCapability(HostId peer, Capability capability) const;
-  // The data directory of that incarnation. 0 if it has none, or is of release 0.6.0.
-  [[nodiscard]] DirectoryId GetDirectoryId(HostId peer) const {
+  // See PongFrame::continuity_id.
+  void SetContinuityId(uint64_t continuity_id) { continuity_id_ = continuity_id; }
+  [[nodiscard]] uint64_t GetContinuityId(HostId peer) const {
     const auto found = peers_.find(peer);
-    if (found != peers_.end() && found->second.directory_id) return *found->second.directory_id;
+    if (found != peers_.end() && found->second.continuity_id) return *found->second.continuity_id;
     const auto& get_verified_directory_id = services_.options.get_verified_directory_id;
     return get_verified_directory_id ? get_verified_directory_id(peer) : 0;
   }
@@ -141,7 +142,7 @@ class Peers final : private HandshakePacer::Delegate {
     bool has_shut_down = false;
     PeerClock clock;
     uint64_t capabilities = 0;
-    std::optional<DirectoryId> directory_id;  // From the last Pong.
+    std::optional<uint64_t> continuity_id;  // From the last Pong.
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;
@@ -186,6 +187,7 @@ class Peers final : private HandshakePacer::Delegate {
   PathMtuProber path_mtu_prober_;
   HandshakePacer handshake_pacer_;
   bool has_failed_disk_ = false;
+  uint64_t continuity_id_ = 0;
   Time last_handshake_end_time_ = Time::min();  // Of all peers.
   std::deque<HostId> unprobed_peers_;           // Of RequestConfirmation.
   Timer confirmation_timer_{services_.timers, [this] { SendConfirmationProbes(); }};

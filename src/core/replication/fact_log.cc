@@ -49,8 +49,8 @@ HistoryStatus FactLog::GetHistoryStatus() const {
 }
 
 // The catch-up ends with the history's first durable watermark.
-bool FactLog::IsRecoveringHistory() const {
-  return IsFirstRecoveredSet(group_.GetWitnessSet()) && !IsCaughtUp() && !assume_current_ &&
+bool FactLog::IsInheritingFacts() const {
+  return IsFirstRecoveredSet(group_.GetWitnessSet()) && !IsCaughtUp() &&
          table_.GetWatermark() == FactVersion{};
 }
 

@@ -65,9 +65,10 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
     commands_.RecoverHistory(assume_current, std::move(callback));
   }
   [[nodiscard]] HistoryStatus GetHistoryStatus() const;
-  // True from a RecoverHistory that quarantines until a catch-up has ended, also in a later
-  // incarnation.
-  [[nodiscard]] bool IsRecoveringHistory() const;
+  // True from a RecoverHistory until a catch-up has ended, also in a later incarnation.
+  [[nodiscard]] bool IsInheritingFacts() const;
+  // The same, for one that quarantines.
+  [[nodiscard]] bool IsRecoveringHistory() const { return IsInheritingFacts() && !assume_current_; }
   [[nodiscard]] bool IsCaughtUp() const { return state_ == CatchUpState::kCaughtUp; }
   // The caller knows that nothing depends on what earlier incarnations wrote under this key and
   // kind. Catching up then ignores their facts, so that the caller may write before it has ended.

@@ -26,8 +26,6 @@ void CopyStore::SendHeldCopies(HostId receiver) {
   const Membership& membership = *services_.options.membership;
   const bool is_member = membership.Contains(receiver);
   continuity_.LogPositions(receiver);
-  idle.heartbeat_time = services_.now;
-  idle.heartbeat_boot_id = peers_.GetBootId(receiver);
   HeldCopiesFrame frame{.time = services_.now, .needs_mirror = idle.needs_mirror};
   auto key = idle.keys.lower_bound(idle.next_key);
   while (frame.keys.size() <
@@ -35,11 +33,23 @@ void CopyStore::SendHeldCopies(HostId receiver) {
     if (key == idle.keys.end()) key = idle.keys.begin();
     frame.keys.push_back(*key++);
   }
-  idle.next_key = frame.keys.back() + 1;
+  const CoflowKey first_key = std::exchange(idle.next_key, frame.keys.back() + 1);
   // A receiver calls the copies of an unknown coflow obsolete, and an Offer may yet rely on them.
   std::erase_if(frame.keys, is_sending_);
   for (const CoflowKey idle_key : frame.keys) ApplyRemoval(idle_key, receiver);
   if (frame.keys.empty() || !is_member) return;
+  // Each response costs the receiver a commit, and orphans can stay for days. They are named often
+  // enough to find the record of a release.
+  if (std::ranges::all_of(frame.keys,
+                          [&](CoflowKey idle_key) { return IsOrphaned(idle_key, receiver); })) {
+    if (services_.now < idle.next_orphan_time) {
+      idle.next_key = first_key;
+      return;
+    }
+    idle.next_orphan_time = services_.now + services_.options.retry_period / 8;
+  }
+  idle.heartbeat_time = services_.now;
+  idle.heartbeat_boot_id = peers_.GetBootId(receiver);
   for (size_t index = 0; index < frame.keys.size(); ++index) {
     const CopySet& set = *FindSet(frame.keys[index], receiver);
     const bool needs_outcome =
@@ -71,6 +81,12 @@ void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame&
     return;
   }
   idle->second.needs_mirror = frame.needs_mirror;
+  // The receiver has recovered since its last Pong, and the next one starts a generation.
+  if (const uint64_t continuity_id = frame.evidence.continuity_id;
+      continuity_id != 0 && receiver != services_.options.host &&
+      continuity_id != peers_.GetContinuityId(receiver)) {
+    return peers_.ProbePeer(receiver, 0s);
+  }
   continuity_.HandleResponse(receiver, frame);
   for (const auto& [key, outcome] : frame.outcomes) {
     if (CopySet* set = FindSet(key, receiver)) set->outcome.Merge(outcome);
@@ -117,8 +133,11 @@ void CopyStore::HandleReceipt(HostId receiver, const ReceiptFrame& frame) {
   const CopyId id{frame.key, receiver, frame.flow_id, frame.checksum};
   const bool is_accepted = frame.result == AttemptResult::kAccepted;
   if (frame.is_released) {
-    return is_accepted || frame.result == AttemptResult::kMoved ? EraseCopy(id)
-                                                                : EraseUnusedCopy(id);
+    if (is_accepted || frame.result == AttemptResult::kMoved) return EraseCopy(id);
+    // Only the response to a heartbeat shows that a receiver without a record has lost none.
+    if (frame.result != AttemptResult::kPending || frame.outcome.IsFailure(set->spec))
+      EraseUnusedCopy(id);
+    return;
   }
   set->outcome.Merge(frame.outcome);
   set->has_success_receipt |= frame.outcome.IsSuccess();

@@ -208,8 +208,9 @@ class CopyStore {
     absl::btree_set<CoflowKey> keys;
     CoflowKey next_key = 0;  // To be named in a heartbeat.
     Time heartbeat_time;
-    BootId heartbeat_boot_id = 0;  // Of the receiver at that time.
-    bool needs_mirror = false;     // Of the last response.
+    Time next_orphan_time = Time::min();  // Of a heartbeat that names only orphans.
+    BootId heartbeat_boot_id = 0;         // Of the receiver at that time.
+    bool needs_mirror = false;            // Of the last response.
   };
 
   NodeServices& services_;

@@ -71,7 +71,7 @@ HostId CopyTombstones::ChooseDestination(HostId receiver) {
   }
   // Release 0.6.0 names no directory, and would take the tombstones for its own.
   for (const HostId host : peers_.ChooseHosts(services_.random(), kWitnessCount + kSpareCount)) {
-    if (host != receiver && peers_.GetDirectoryId(host) != 0) return host;
+    if (host != receiver && peers_.GetContinuityId(host) != 0) return host;
   }
   return receiver;
 }

@@ -8,17 +8,22 @@ constexpr size_t kMaxIncarnationCount = 256;
 
 }  // namespace
 
+void IncarnationLog::RestoreRecord(BootId boot_id, const IncarnationRecord& record) {
+  std::erase_if(incarnations_, [&](const Incarnation& entry) { return entry.boot_id == boot_id; });
+  incarnations_.push_back({boot_id, record});
+}
+
 void IncarnationLog::FinishReplay() {
   Store& store = log_.GetStore();
   const NodeOptions& options = services_.options;
   std::ranges::sort(incarnations_, {},
                     [](const Incarnation& entry) { return entry.record.start_sequence; });
-  IncarnationRecord record{options.directory_id, store.GetAppendedSequence()};
-  if (!incarnations_.empty()) {
-    const IncarnationRecord& previous = incarnations_.back().record;
-    record.directory_start_sequence = previous.directory_id == options.directory_id
-                                          ? previous.directory_start_sequence
-                                          : record.start_sequence;
+  const LogSequence sequence = store.GetAppendedSequence();
+  IncarnationRecord record{options.directory_id, sequence, incarnations_.empty() ? 0 : sequence,
+                           options.directory_id};
+  if (!incarnations_.empty() && incarnations_.back().record.directory_id == options.directory_id) {
+    record = incarnations_.back().record;
+    record.start_sequence = sequence;
   }
   log_.AppendRecord(MakeGroup(options.boot_id, GroupKind::kIncarnation), record);
   own_record_sequence_ = store.GetAppendedSequence();
@@ -27,6 +32,12 @@ void IncarnationLog::FinishReplay() {
     store.Drop(MakeGroup(incarnations_.front().boot_id, GroupKind::kIncarnation));
     incarnations_.erase(incarnations_.begin());
   }
+}
+
+void IncarnationLog::ReplaceContinuityId() {
+  auto& [boot_id, record] = incarnations_.back();
+  record.continuity_id = services_.random() | 1;
+  log_.AppendRecord(MakeGroup(boot_id, GroupKind::kIncarnation), record);
 }
 
 LogSequence IncarnationLog::GetSyncedSequence() const {

@@ -10,12 +10,15 @@ class IncarnationLog {
  public:
   IncarnationLog(NodeServices& services, LogWriter& log) : services_(services), log_(log) {}
 
-  void RestoreRecord(BootId boot_id, const IncarnationRecord& record) {
-    incarnations_.push_back({boot_id, record});
-  }
+  void RestoreRecord(BootId boot_id, const IncarnationRecord& record);
   // Records this incarnation. The other methods need this call.
   void FinishReplay();
+  // `coflow recover` has started a history, which can lack the manifests of the previous one.
+  void ReplaceContinuityId();
 
+  [[nodiscard]] uint64_t GetContinuityId() const {
+    return incarnations_.back().record.continuity_id;
+  }
   // The sequence of this incarnation's LogPosition. It is 0 while a successor may not know it.
   [[nodiscard]] LogSequence GetSyncedSequence() const;
   [[nodiscard]] bool IncludesPosition(const LogPosition& position) const;

@@ -19,14 +19,16 @@ ReceiverContinuity::Entry& ReceiverContinuity::UpdateEntry(HostId receiver) {
   Entry& entry = found->second;
   ContinuityRecord& record = entry.record;
   const BootId boot_id = peers_.GetBootId(receiver);
-  const DirectoryId directory_id = peers_.GetDirectoryId(receiver);
+  const uint64_t continuity_id = peers_.GetContinuityId(receiver);
   if (!is_new && boot_id == 0) return entry;
   const bool was_bound = entry.IsBound();
   const bool is_same_incarnation = std::exchange(record.boot_id, boot_id) == boot_id;
-  const bool has_same_id = std::exchange(record.state.directory_id, directory_id) == directory_id;
-  if (is_new || (was_bound && !is_same_incarnation && !(has_same_id && directory_id != 0))) {
+  const bool has_same_id =
+      std::exchange(record.state.continuity_id, continuity_id) == continuity_id;
+  const bool is_continuous = has_same_id && (continuity_id != 0 || is_same_incarnation);
+  if (is_new || (was_bound && !is_continuous)) {
     StartGeneration(receiver, entry);
-  } else if (!was_bound || !has_same_id) {
+  } else if (!was_bound) {
     LogEntry(receiver, entry);
     // The copies that were written before the first contact can be acknowledged from now on.
     log_.GetStore().RequestSync();
@@ -84,18 +86,18 @@ void ReceiverContinuity::HandleResponse(HostId receiver, const ObsoleteCopiesFra
 
 std::optional<ReceiverState> ReceiverContinuity::ExportState(HostId receiver) {
   const Entry& entry = UpdateEntry(receiver);
-  if (entry.IsBound() && entry.record.state.directory_id == 0) return std::nullopt;
+  if (entry.IsBound() && entry.record.state.continuity_id == 0) return std::nullopt;
   return entry.record.state;
 }
 
 bool ReceiverContinuity::ImportState(HostId receiver, const ReceiverState& state) {
   Entry& entry = UpdateEntry(receiver);
-  if (state.directory_id == 0) return true;
+  if (state.continuity_id == 0) return true;
   if (!entry.IsBound()) {
-    entry.record.state.directory_id = state.directory_id;
+    entry.record.state.continuity_id = state.continuity_id;
     LogEntry(receiver, entry);
   }
-  if (entry.record.state.directory_id != state.directory_id) return false;
+  if (entry.record.state.continuity_id != state.continuity_id) return false;
   for (const LogPosition& position : state.positions) MergePosition(entry, position);
   entry.import_time = services_.now;
   LogPositions(receiver);

@@ -1,9 +1,9 @@
 // Tells a holder whether a receiver still has everything that it had when a copy was written. If
 // so, a coflow that it does not know has been released, or has never succeeded.
 //
-// That needs the same directory, and a log that includes each position at which the receiver has
-// reported a success; see IncarnationLog. Any other change starts a new *generation*. Each copy
-// records the generation in which it was written.
+// That needs the same directory without a `coflow recover`, and a log that includes each position
+// at which the receiver has reported a success; see IncarnationLog. Any other change starts a new
+// *generation*. Each copy records the generation in which it was written.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -45,7 +45,7 @@ class ReceiverContinuity {
   struct Entry {
     // False until this host or a source of its copies has had contact with the receiver.
     [[nodiscard]] bool IsBound() const {
-      return record.boot_id != 0 || record.state.directory_id != 0;
+      return record.boot_id != 0 || record.state.continuity_id != 0;
     }
 
     ContinuityRecord record;

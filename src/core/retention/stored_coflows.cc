@@ -158,6 +158,7 @@ void StoredCoflows::ReplayLog() {
   copies_.FinishReplay();
   for (const CopyId& id : copies_.ListMissingBlobs()) scrubber_.MarkUnreadable(id);
   loader_.FinishReplay();
+  peers_.SetContinuityId(inventory_.GetIncarnations().GetContinuityId());
   orphans_.FinishReplay();
   migration_.FinishReplay();
 }
@@ -165,6 +166,9 @@ void StoredCoflows::ReplayLog() {
 void StoredCoflows::HandleMerge(bool is_first) {
   migration_.WriteFacts(is_first);
   inventory_.GetRecoveryMarker().Load(facts_.IsRecoveringHistory());
+  if (!facts_.IsInheritingFacts()) return;
+  inventory_.GetIncarnations().ReplaceContinuityId();
+  peers_.SetContinuityId(inventory_.GetIncarnations().GetContinuityId());
 }
 
 void StoredCoflows::HandleCaughtUp() {

@@ -174,6 +174,7 @@ void StoredCoflows::SendVerdicts(HostId holder, const HeldCopiesFrame& heartbeat
                                  ObsoleteCopiesFrame response) {
   const IncarnationLog& incarnations = inventory_.GetIncarnations();
   ErasureEvidence& evidence = response.evidence;
+  evidence.continuity_id = incarnations.GetContinuityId();
   evidence.log_sequence = incarnations.GetSyncedSequence();
   evidence.is_rolled_back = !std::ranges::all_of(
       heartbeat.evidence.positions,
