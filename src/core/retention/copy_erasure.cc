@@ -25,7 +25,7 @@ void CopyStore::SendHeldCopies(HostId receiver) {
   IdleSets& idle = idle_sets_.at(receiver);
   const Membership& membership = *services_.options.membership;
   const bool is_member = membership.Contains(receiver);
-  continuity_.LogPositions(receiver);
+  continuity_.LogDuePositions(receiver);
   HeldCopiesFrame frame{.time = services_.now, .needs_mirror = idle.needs_mirror};
   auto key = idle.keys.lower_bound(idle.next_key);
   while (frame.keys.size() <

@@ -100,17 +100,25 @@ bool ReceiverContinuity::ImportState(HostId receiver, const ReceiverState& state
   if (entry.record.state.continuity_id != state.continuity_id) return false;
   for (const LogPosition& position : state.positions) MergePosition(entry, position);
   entry.import_time = services_.now;
-  LogPositions(receiver);
+  LogPositions(receiver, entry);
   return true;
 }
 
-void ReceiverContinuity::LogPositions(HostId receiver) {
+void ReceiverContinuity::LogDuePositions(HostId receiver) {
+  constexpr Duration kPositionLogInterval = 10s;
   Entry& entry = UpdateEntry(receiver);
-  if (entry.has_unlogged_position && !log_.GetStore().GetWriteError()) LogEntry(receiver, entry);
+  if (services_.now >= entry.next_log_time && LogPositions(receiver, entry))
+    entry.next_log_time = services_.now + kPositionLogInterval;
 }
 
 void ReceiverContinuity::LogAllPositions() {
-  for (const auto& [receiver, entry] : entries_) LogPositions(receiver);
+  for (auto& [receiver, entry] : entries_) LogPositions(receiver, entry);
+}
+
+bool ReceiverContinuity::LogPositions(HostId receiver, Entry& entry) {
+  if (!entry.has_unlogged_position || log_.GetStore().GetWriteError()) return false;
+  LogEntry(receiver, entry);
+  return true;
 }
 
 void ReceiverContinuity::LogEntry(HostId receiver, Entry& entry) {

@@ -37,8 +37,9 @@ class ReceiverContinuity {
   // Returns false if the current generation cannot cover the copies that rely on `state`.
   bool ImportState(HostId receiver, const ReceiverState& state);
 
-  // A position is logged only by these, so that a copy that is released soon costs no record.
-  void LogPositions(HostId receiver);
+  // A position is logged only by these, so that a copy that is released soon costs no record. The
+  // first logs at most one record in 10 s.
+  void LogDuePositions(HostId receiver);
   void LogAllPositions();
 
  private:
@@ -51,6 +52,7 @@ class ReceiverContinuity {
     ContinuityRecord record;
     LogSequence record_sequence = 0;
     bool has_unlogged_position = false;
+    Time next_log_time = Time::min();  // See LogDuePositions.
     Time import_time = Time::min();
   };
 
@@ -58,6 +60,8 @@ class ReceiverContinuity {
   Entry& UpdateEntry(HostId receiver);
   void StartGeneration(HostId receiver, Entry& entry);
   static void MergePosition(Entry& entry, const LogPosition& position);
+  // Returns false if there is nothing to log, or the disk is full.
+  bool LogPositions(HostId receiver, Entry& entry);
   void LogEntry(HostId receiver, Entry& entry);
 
   NodeServices& services_;
