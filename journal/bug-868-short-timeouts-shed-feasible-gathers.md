@@ -1,6 +1,6 @@
 # K868: Gathers whose timeout is below the handler's time get feasible ones shed
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the core.
@@ -11,10 +11,13 @@ gathers with 300 ms, for the same user and service, 29% to 94% were shed.
 **Cause.** From reading the code: an expiry counts as a delay of the whole mean timeout, whatever its own timeout was, and a
 threshold applies to every timeout.
 
-**Fix.** None was kept. A lead that never gets a reply cannot tell a slow handler from a queue inside the job, so the
-controller would have to distinguish timeouts. An attempt gave gathers whose timeout was below every recent delay a separate controller, which was not shared. The script then held
-in three runs, but many leads no longer recovered from a real overload (K969), so it was undone. One fast gather a second had also defeated it.
+**Fix.** An expiry is a lower bound on the delay, and one below the baseline is no sample. A threshold binds only the queries for
+which the controller's peak delay would be a queue; see [admission.md](admission.md#short-timeouts). An earlier attempt gave gathers
+whose timeout was below every recent delay a separate controller, which was not shared. Many leads then no longer recovered from a real
+overload (K969), and one fast gather a second defeated it.
 
-**Cost.** None.
+**Cost.** One trailing field in the Threshold frame. A lead that has never had a reply knows no baseline, so its gathers are still bound if their
+timeout is under 7 times the infeasible one, until the first of them passes the threshold.
 
-**Tests.** Scripts: `gather/short_timeouts_shed_feasible_gathers` and `gather/fast_gather_restores_needless_shedding`, expected to fail.
+**Tests.** `SheddingTest.TimeoutsBelowTheHandlersTimeShedNoFeasibleGather`. Scripts: `gather/short_timeouts_shed_feasible_gathers` and
+`gather/fast_gather_restores_needless_shedding`.
