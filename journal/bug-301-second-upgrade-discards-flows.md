@@ -25,6 +25,5 @@ because a holder that was down during the release has one too.
 **Cost.** About 10 bytes for each converted coflow, for good, on the host and its witnesses. A restored backup of 0.3.0 holds
 storage for its quarantined coflows until they are released.
 
-**Tests.** `ConversionTest.CoflowsFromAfterARollback*`, `ConversionTest.CoflowThatMayBeFromABackupIsKeptUntilTheRollbackIsConfirmed`,
-`ConversionTest.OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrade`. Scripts: `operations/second_upgrade_discards_flows`,
-`operations/upgrade_after_rollback_to_empty_directory`.
+**Tests.** `ConversionTest.OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrade`.
+A rollback is no longer supported: such a directory is refused, as in [K920](bug-920-rollback-redelivers-resumed-coflow.md), and the merge is deleted with its tests.

@@ -23,7 +23,5 @@ a coflow which had completed before the rollback. Such flows are now quarantined
 **Cost.** One option. A backup of 0.3.0 quarantines the converted coflows that it lacks if it is of an earlier disk and has a longer log, or if
 0.4.0 or 0.5.0 converted them.
 
-**Tests.** `ConversionTest.ReleaseAfterARollbackIsConverted`; `.PartialReleasesBeforeAndAfterARollbackAreBothKept`,
-`.CoflowThatALaterLogLacksIsKeptUntilItIsConfirmedAsUnreleased` and `.MissAfterARollbackDoesNotFreeACompleteCoflow` fail without the merge.
-`.CoflowThatIsNewerThanABackupStaysReadable` guards the reverse. Scripts: `store/upgrade_ignores_release_after_rollback`,
-`store/upgrade_undoes_partial_release` and `store/upgrade_undoes_release_with_expired_tombstone`.
+**Tests.** Script: `store/upgrade_undoes_release_with_expired_tombstone`.
+A rollback is no longer supported: such a directory is refused, as in [K920](bug-920-rollback-redelivers-resumed-coflow.md), and the merge is deleted with its tests.

@@ -14,4 +14,5 @@ upgrade it is unreadable (B4).
 
 **Cost.** See K760.
 
-**Tests.** `ConversionTest.CoflowThatWasOpenAtTheUpgradeAndCompletedAfterARollbackIsConverted`. Script: `store/upgrade_discards_coflow_completed_after_rollback`.
+**Tests.**
+A rollback is no longer supported: such a directory is refused, as in [K920](bug-920-rollback-redelivers-resumed-coflow.md), and the merge is deleted with its tests.

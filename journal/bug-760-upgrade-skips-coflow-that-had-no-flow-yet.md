@@ -22,6 +22,5 @@ a backup from repeating a change. Flows that one side has and the other may have
 **Cost.** Up to 20 more bytes for each converted coflow in the lasting record. The flows need `--confirm-rollback`, because an older backup
 can hold the same records. If the two releases ended a coflow differently, the success wins, since `Send`s have relied on it.
 
-**Tests.** `ConversionTest.SuccessAfterARollbackReplacesWhatTheLeadHadRecorded` and `.SuccessAfterARollbackReplacesAMissAtTheReceiver` fail without
-the fix. `.BackupFromBeforeTheSuccessUndoesNoRelease` guards the reverse. Scripts: `store/upgrade_misses_coflow_completed_after_rollback` and
-`store/upgrade_discards_coflow_completed_after_rollback`.
+**Tests.** `ConversionTest.BackupFromBeforeTheSuccessUndoesNoRelease`.
+A rollback is no longer supported: such a directory is refused, as in [K920](bug-920-rollback-redelivers-resumed-coflow.md), and the merge is deleted with its tests.
