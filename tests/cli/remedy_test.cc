@@ -254,18 +254,21 @@ TEST_F(CliOrphanTest, PrunesOnlyWhatIsSelected) {
   EXPECT_TRUE(WaitUntil([&] { return GetInfo(1)["node"]["held_copy_bytes"] == 0; }));
 }
 
-TEST_F(CliOrphanTest, DrainWaitsUntilTheOrphansArePruned) {
+TEST_F(CliOrphanTest, DrainWaitsUntilAnotherHostHasTheOrphans) {
   ClusterConfig config = LoadClusterConfig(cluster_->GetClusterFile()).value();
   config.node.allow_single_copy = true;
   ASSERT_TRUE(SaveClusterConfig(config, cluster_->GetClusterFile()));
   cluster_->StopAllHosts();
   StartHosts({0, 1});
   ASSERT_TRUE(WaitForState(0, "ready") && WaitForState(1, "ready"));
+  cluster_->StopHost(0);
   const ProcessResult result = RunOn(1, {"drain", "--timeout", "1s"});
   EXPECT_THAT(result, ExitsWith(ExitCode::kCheckFailed));
   EXPECT_THAT(result.output, HasSubstr("3 orphans (see `coflow orphans`)"));
-  EXPECT_EQ(RunOrphans({"prune", "--all"}).size(), 3);
+  StartHosts({0});
   EXPECT_THAT(RunOn(1, {"drain"}), Succeeds());
+  cluster_->KillHost(1);
+  EXPECT_TRUE(WaitUntil([&] { return GetInfo(0)["node"]["orphaned_flows"] == texts.size(); }));
 }
 
 TEST_F(CliOrphanTest, DaemonRefusesAReadBeyondAnOrphan) {
