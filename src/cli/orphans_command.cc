@@ -215,11 +215,11 @@ class ExportOrphansCommand final : public OrphansCommand {
     const std::filesystem::path path =
         directory /
         fmt::format("{}-{:016x}", orphan.GetField("flow_id"), orphan.GetField("checksum"));
-    const Result<> written =
-        CreateOutputDirectory(directory)
-            .and_then(
-                [&] { return WriteOutputFile(path, OrphanPayload(admin, orphan), overwrite_); })
-            .and_then([&] { return SyncDirectory(directory); });
+    Result<> written = CreateOutputDirectory(directory)
+                           .and_then([&] {
+                             return WriteOutputFile(path, OrphanPayload(admin, orphan), overwrite_);
+                           })
+                           .and_then([&] { return SyncDirectory(directory); });
     if (written) {
       json["path"] = path.string();
     } else if (written.error().code == ErrorCode::kDataLoss) {
