@@ -87,8 +87,7 @@ class SeedRun final : private EventSink {
     if (HasManyDiskFaults()) {
       RemoveViolationsBeyondFaultModel(report);
     } else {
-      // A host without a job has never had a fact, so it replaces no voter that stays away.
-      recovery_operator_.ReportRemedies(scenario_.job_host_count, report.violations);
+      recovery_operator_.ReportRemedies(report.violations);
     }
     report.violations.Merge(violations);
     report.violations.Merge(membership_operator_.GetViolations());

@@ -47,6 +47,9 @@ void DiskHistory::HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot 
   Checkpoint& checkpoint = AddCheckpoint();
   checkpoint.damaged_disk = Disk{host, std::move(old_disk)};
   checkpoint.is_undeclared_rollback = is_undeclared_rollback;
+  const SimulatedClusterOptions& options = cluster_.GetOptions();
+  cluster_.GetQueue().Schedule(cluster_.GetTime() + options.fabric.rtt / 2 + options.poll_interval,
+                               [this] { AddCheckpoint().follows_fault = true; });
 }
 
 // The last copy that a disk fault has left can be one that a repair has not yet synced.
@@ -107,17 +110,23 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
   for (const CopyId& attempt : attempts) {
     const auto has_attempt = [&](const DiskContents& disk) { return disk.flows.contains(attempt); };
     Time destroyed_until;  // The last time at which a fault explains its absence.
-    Presence presence;
+    bool is_present = false;
     for (Checkpoint& checkpoint : checkpoints) {
-      presence = FindOnDisks(checkpoint, has_attempt);
-      if (presence.is_after_fault) {
+      const Presence presence = FindOnDisks(checkpoint, has_attempt);
+      // A repeated Send writes a copy on which nothing relies until the receiver has stored it.
+      const bool is_back =
+          presence.is_after_fault &&
+          (!presence.is_before_fault || has_attempt(checkpoint.disks[read.receiver].GetContents()));
+      if (is_back) {
         destroyed_until = std::min(destroyed_until, checkpoint.time + kRediscoveryTime);
-      } else if (presence.is_before_fault) {
+      } else if (!presence.is_after_fault &&
+                 (presence.is_before_fault || (is_present && checkpoint.follows_fault))) {
         destroyed_until = kNever;
       }
+      is_present = presence.is_after_fault;
     }
     if (read.time < destroyed_until) return ReadFailureCause::kDestroyed;
-    is_stored |= presence.is_after_fault;
+    is_stored |= is_present;
   }
   if (is_stored) return std::nullopt;
   for (const CopyId& attempt : attempts) LogHolders(attempt, checkpoints);

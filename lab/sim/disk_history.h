@@ -57,6 +57,8 @@ class DiskHistory final : private DiskObserver {
     std::vector<Disk> disks;           // By host, after the fault if there is one.
     std::optional<Disk> damaged_disk;  // The disk that the fault has changed, as it was before.
     bool is_undeclared_rollback = false;
+    // It is half a round trip after a disk fault, so every verdict that has arrived is older.
+    bool follows_fault = false;
   };
   struct Recovery {
     HostId host = 0;

@@ -44,7 +44,7 @@ class DurabilityRun {
     for (int round = 0; round < kDurabilityRoundCount && IsValid(); ++round)
       RunRound(/*loss_count=*/1);
     if (IsValid() && members_.size() > kWitnessCount + 1) RunTakeoverRound();
-    operator_.ReportRemedies(cluster_.GetOptions().host_count, report_.violations);
+    operator_.ReportRemedies(report_.violations);
     if (IsValid()) {
       checker_.AllowDestroyedFlows();
       RunRound(/*loss_count=*/2 + variant_sampler_.DrawIndex(3));

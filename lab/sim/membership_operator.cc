@@ -8,7 +8,7 @@
 namespace coflow {
 namespace {
 
-constexpr Duration kDrainPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -24,8 +24,10 @@ void MembershipOperator::ApplyChange(const MembershipChange& change) {
   switch (change.kind) {
     case MembershipChange::Kind::kAdd:
       cluster_.SetMembers(change.hosts, true);
-      for (const HostId host : change.hosts)
+      for (const HostId host : change.hosts) {
         COFLOW_CHECK(cluster_.GetHost(host).Start().has_value());
+        InitializeHost(host);
+      }
       return;
     case MembershipChange::Kind::kRemove:
       return RemoveHosts(change.hosts);
@@ -34,6 +36,21 @@ void MembershipOperator::ApplyChange(const MembershipChange& change) {
     case MembershipChange::Kind::kDrainAndRemoveLate:
       return DrainHosts(change.hosts, /*is_late=*/true);
   }
+}
+
+// The operator knows that the host is new for as long as it has never had a history.
+void MembershipOperator::InitializeHost(HostId id) {
+  SimulatedHost& host = cluster_.GetHost(id);
+  if (!cluster_.GetOptions().node.membership->Contains(id)) return;
+  if (host.IsRunning()) {
+    if (host.GetMetrics().catching_up == 0) return;
+    if (host.GetNode().GetHistoryStatus().state == HistoryState::kNeedsInit) {
+      host.GetNode().InitializeHistory(host.GetLocalTime(), [](const Result<>& /*result*/) {});
+      host.Wake();
+    }
+  }
+  cluster_.GetQueue().Schedule(cluster_.GetTime() + kPollInterval,
+                               [this, id] { InitializeHost(id); });
 }
 
 void MembershipOperator::DrainHosts(std::span<const HostId> hosts, bool is_late,
@@ -46,17 +63,13 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, bool is_late,
     host.SetDraining(true);
   }
   host.PruneOrphans();
-  NodeMetrics metrics = host.GetMetrics();
+  const NodeMetrics metrics = host.GetMetrics();
   if ((is_late || CountDrainWork(metrics) > 0) && now < *expiry) {
-    return cluster_.GetQueue().Schedule(now + kDrainPollInterval,
+    return cluster_.GetQueue().Schedule(now + kPollInterval,
                                         [=, this] { DrainHosts(hosts, is_late, expiry); });
   }
   const bool is_drained = CountDrainWork(metrics) == 0;
-  // A lost host can leave an owner without facts short of a quorum, until it returns.
-  if (metrics.witness_facts == 0) metrics.witnessed_hosts = 0;
-  // For the same reason, a host that has been added or has restarted may not catch up.
-  if (scenario_.HasFaultBetween(now, now)) metrics.catching_up = 0;
-  if (CountDrainWork(metrics) > 0) {
+  if (!is_drained) {
     violations_.Add(
         "progress",
         fmt::format("host {} has not drained: witnessed_hosts {}, required_copies {} and "

@@ -17,6 +17,8 @@ class MembershipOperator {
 
  private:
   void ApplyChange(const MembershipChange& change);
+  // Runs `coflow init` on an added host if it waits for hosts that are down.
+  void InitializeHost(HostId id);
   // Drains the first of `hosts`, removes it, and goes on with the others. With `is_late`, the
   // removal waits for the drain's timeout.
   void DrainHosts(std::span<const HostId> hosts, bool is_late,

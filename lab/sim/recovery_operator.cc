@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 500ms;
+constexpr Duration kStatusPollInterval = 500ms;
 // An error that lasts this long on a healthy cluster will not end by itself.
 constexpr Duration kErrorTimeout = 10s;
 constexpr Duration kRemedyInterval = 5s;
@@ -34,13 +34,13 @@ RecoveryOperator::RecoveryOperator(SimulatedCluster& cluster, DiskHistory& disks
       sampler_(HashValues(cluster.GetOptions().seed, 13)),
       hosts_(cluster.GetOptions().host_count),
       poll_alarm_(cluster.GetQueue(), [this] { PollHosts(); }) {
-  poll_alarm_.Set(cluster.GetTime() + kPollInterval);
+  poll_alarm_.Set(cluster.GetTime() + kStatusPollInterval);
 }
 
 // The status has the message with which requests fail, and which `coflow doctor` prints.
 void RecoveryOperator::PollHosts() {
   const Time now = cluster_.GetTime();
-  poll_alarm_.Set(now + kPollInterval);
+  poll_alarm_.Set(now + kStatusPollInterval);
   for (size_t index = 0; index < hosts_.size(); ++index) {
     const auto id = static_cast<HostId>(index);
     SimulatedHost& host = cluster_.GetHost(id);
@@ -64,8 +64,7 @@ void RecoveryOperator::PollHosts() {
 void RecoveryOperator::ApplyRemedy(HostId id, const HistoryStatus& status) {
   const Time now = cluster_.GetTime();
   hosts_[id].next_remedy_time = now + kRemedyInterval;
-  remedies_.push_back(
-      {id, hosts_[id].stall_time, now, fmt::format("host {}: {}", id, status.message)});
+  remedies_.push_back({hosts_[id].stall_time, now, fmt::format("host {}: {}", id, status.message)});
   options_.log("operator reads " + remedies_.back().description);
   if (status.state == HistoryState::kFenced) return RestartHost(id);
   status.state == HistoryState::kNeedsInit ? InitializeHost(id) : RecoverHost(id);
@@ -123,10 +122,9 @@ bool RecoveryOperator::HasIntervened(Time start_time, Time end_time) const {
   });
 }
 
-void RecoveryOperator::ReportRemedies(size_t host_count, Violations& violations) const {
+void RecoveryOperator::ReportRemedies(Violations& violations) const {
   if (options_.is_early) return;
   for (const Remedy& remedy : remedies_) {
-    if (remedy.host >= host_count) continue;
     violations.Add("progress",
                    fmt::format("single disk faults needed an operator at {:.3f} s; {}",
                                ToSeconds(remedy.time.time_since_epoch()), remedy.description));

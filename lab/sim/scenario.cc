@@ -36,7 +36,7 @@ class ScenarioGenerator {
 
   Scenario Generate() {
     DrawCluster();
-    scenario_.job_host_count = scenario_.trace.host_count = scenario_.cluster.host_count;
+    scenario_.trace.host_count = scenario_.cluster.host_count;
     for (int index = 0; index < kTraceCoflowCount; ++index) {
       const Duration start = index == 0 ? kArrivalPeriod : DrawStart();
       const Duration timeout = DrawTimeout();

@@ -91,7 +91,6 @@ struct Scenario {
   static constexpr Duration kProgressCheckTimeout = std::chrono::seconds(10);
 
   SimulatedClusterOptions cluster;
-  size_t job_host_count = 0;  // The hosts after those only store facts and copies.
   Trace trace;
   std::vector<ScriptedCoflow> scripted_coflows;
   std::vector<ScriptedGather> gathers;
