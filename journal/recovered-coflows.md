@@ -47,6 +47,11 @@ so the absence of a record is evidence until then, given a lower bound of the de
 Release 0.6.0 merged a directory of 0.3.0 with the host's facts, to support rollbacks. No rule for that was complete (K920), and it needed two quarantines and two
 options. A host that has had facts now refuses such a directory. An unchanged copy of the converted one is still accepted as an old disk.
 
+## Tests
+
+With one mechanism disabled at a time, these directed tests failed in the simulator: 4 without `InheritFact`, 1 without its part for leads, 1 without the record of the
+start, 4 without the rule for missing flows, 6 without the quarantine of an unconfirmed directory, 2 without the refusal, and 2 without the lifting.
+
 ## What failed
 
 - Failing a `Read` as soon as its host needs an operator broke `EndedCoflowTest.ReadOfARunningCoflowOutlastsALongCatchUp`. A host cannot tell a lost quorum from

@@ -103,6 +103,32 @@ TEST(ReleasedMessagesTest, FactsAndTheirRecords) {
   EXPECT_EQ(FormatHex(Encode(ManifestEntry{attempt, 6, true})), "03d00f18171615141312110601");
 }
 
+// Appends `fields` to the encoding of `value`, and decodes that.
+template <typename Value, typename... Fields>
+Value DecodeWithFields(const Value& value, Fields... fields) {
+  std::vector<std::byte> bytes = Encode(value);
+  Encoder{bytes}(fields...);
+  Decoder decoder(bytes);
+  Value decoded;
+  decoder(decoded);
+  EXPECT_TRUE(decoder.IsValid());
+  return decoded;
+}
+
+TEST(ReleasedMessagesTest, FactsOf060WithFieldsThatAreNoLongerUsed) {
+  const LeadFact lead = DecodeWithFields(LeadFact{kSpec}, true, 5U, std::vector<HostId>{1, 2},
+                                         std::vector<uint32_t>{7});
+  EXPECT_EQ(lead.recorded_move_mask, 5U);
+  EXPECT_EQ(lead.target_flow_counts, std::vector<uint32_t>{7});
+  const ReceiverFact receiver =
+      DecodeWithFields(ReceiverFact{kSpec}, false, 3U, uint8_t{3}, UINT64_MAX, true);
+  EXPECT_EQ(receiver.quarantine, Quarantine::kAbsent);
+  EXPECT_TRUE(receiver.has_expired_unsealed);
+  const ConversionFact conversion = DecodeWithFields(ConversionFact{9, {4}}, kNonce, 2U);
+  EXPECT_EQ(conversion.last_sequence, 9U);
+  EXPECT_EQ(conversion.keys, std::vector<CoflowKey>{4});
+}
+
 TEST(ReleasedMessagesTest, LogRecords) {
   const auto expect = [](const auto& record, const char* hex) {
     ExpectTagged<Record>(record, hex);
