@@ -58,7 +58,10 @@ void DiskHistory::HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_di
 }
 
 size_t DiskHistory::StartRecovery(HostId host, Time stall_time) {
-  recoveries_.push_back({host, stall_time, cluster_.GetTime()});
+  // A command whose daemon dies is never finished, and ends by its timeout at the latest.
+  const Time now = cluster_.GetTime();
+  recoveries_.push_back(
+      {host, stall_time, now, now + cluster_.GetOptions().node.host_loss_timeout});
   return recoveries_.size() - 1;
 }
 
@@ -147,18 +150,15 @@ void DiskHistory::LogHolders(const CopyId& attempt, std::span<Checkpoint> checkp
   log_(text);
 }
 
-// A command whose daemon has died has no end time.
 bool DiskHistory::AwaitsRecovery(HostId host, Time time) const {
-  const Duration timeout = cluster_.GetOptions().node.host_loss_timeout;
   return std::ranges::any_of(recoveries_, [&](const Recovery& recovery) {
-    return recovery.host == host && recovery.stall_time <= time &&
-           time <= std::min(recovery.end_time, recovery.start_time + timeout);
+    return recovery.host == host && recovery.stall_time <= time && time <= recovery.end_time;
   });
 }
 
 bool DiskHistory::HasRecovered(HostId host, Time start_time, Time end_time) const {
   return std::ranges::any_of(recoveries_, [&](const Recovery& recovery) {
-    return recovery.host == host && !recovery.has_kept_facts && start_time <= recovery.start_time &&
+    return recovery.host == host && !recovery.has_kept_facts && start_time <= recovery.end_time &&
            recovery.start_time <= end_time;
   });
 }

@@ -64,7 +64,7 @@ class DiskHistory final : private DiskObserver {
     HostId host = 0;
     Time stall_time;
     Time start_time;
-    Time end_time = kNever;
+    Time end_time;
     bool has_kept_facts = false;
   };
   using DiskPredicate = std::function<bool(const DiskContents&)>;

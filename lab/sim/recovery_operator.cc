@@ -18,6 +18,11 @@ bool NeedsOperator(HistoryState state) {
          state == HistoryState::kConflicting || state == HistoryState::kFenced;
 }
 
+// A command that has timed out may have started its history.
+bool MayHaveTakenEffect(const Error& error) {
+  return error.message.find("goes on trying") != std::string::npos;
+}
+
 }  // namespace
 
 bool NamesRemedy(const Error& error) {
@@ -79,7 +84,7 @@ void RecoveryOperator::InitializeHost(HostId id) {
   host.GetNode().InitializeHistory(host.GetLocalTime(), [this, id, index](const Result<>& result) {
     options_.log(
         fmt::format("operator's init on host {}: {}", id, result ? "ok" : result.error().message));
-    disks_.FinishRecovery(index, /*has_kept_facts=*/!result);
+    disks_.FinishRecovery(index, /*has_kept_facts=*/!result && !MayHaveTakenEffect(result.error()));
   });
 }
 
@@ -100,7 +105,8 @@ void RecoveryOperator::RecoverHost(HostId id) {
                                   summary->is_new_history, summary->is_quarantined,
                                   fmt::join(summary->source_hosts, ", "))
                     : summary.error().message));
-        disks_.FinishRecovery(index, !summary || assumes_current || !summary->is_quarantined);
+        disks_.FinishRecovery(index, summary ? assumes_current || !summary->is_quarantined
+                                             : !MayHaveTakenEffect(summary.error()));
       });
 }
 

@@ -21,6 +21,7 @@ def insert_before(path: str, anchor: str, code: str) -> Edit:
 SESSION = "client/session.cc"
 GATHER_VIEW = "client/gather_view.cc"
 CALL_SERVER = "core/gather/call_server.cc"
+COPY_FRAMES = "core/retention/stored_copy_frames.cc"
 INVENTORY = "core/retention/inventory.cc"
 READERS = "core/retention/readers.cc"
 SENT_COFLOW = "core/retention/sent_coflow.cc"
@@ -29,6 +30,7 @@ LED_COFLOW = "core/status/led_coflow.cc"
 WATCHERS = "core/status/watchers.cc"
 WITNESS = "core/replication/witness.cc"
 WITNESS_GROUP = "core/replication/witness_group.cc"
+WITNESS_SET = "core/replication/witness_set.cc"
 TRANSFER = "core/transfer/outbound_transfer.cc"
 
 MUTANTS = [
@@ -152,7 +154,13 @@ MUTANTS = [
     Mutant(
         "hand-over-without-a-copy",
         "P1/lost-data",
-        [(STORED_COFLOWS, "if (AreCopiesObsolete(key)) return true;", "if (true) return true;")],
+        [
+            (
+                COPY_FRAMES,
+                "if (AreCopiesObsolete(key)) return !inventory_.IsReleasePending(key);",
+                "if (true) return true;",
+            )
+        ],
     ),
     Mutant(
         "refuse-a-move-that-was-made",
@@ -366,6 +374,65 @@ MUTANTS = [
         "keep-dead-witnesses",
         "progress",
         [(WITNESS_GROUP, "return link.silent_tick_count >= loss_tick_count_;", "return false;")],
+    ),
+    Mutant(
+        "vote-by-host",
+        "P1/",
+        [(WITNESS_SET, "return id == identity.directory_id;", "return true;")],
+    ),
+    Mutant(
+        "waive-omitted-witness",
+        "P1/",
+        [
+            insert_before(
+                "core/replication/witness_quorums.cc",
+                "if (link == nullptr || link->state == WitnessState::kOpening) return Vote::kNo;",
+                "if (!services_.options.membership->Contains(host)) return Vote::kYes;",
+            ),
+            insert_before(
+                "core/replication/witness_quorums.cc",
+                "if (response == nullptr || !response->has_store) return Vote::kNo;",
+                "if (!services_.options.membership->Contains(host)) return Vote::kYes;",
+            ),
+        ],
+    ),
+    Mutant(
+        "erase-without-evidence",
+        "P1/erased-data",
+        [
+            (
+                "core/retention/copy_erasure.cc",
+                "if (is_released || receiver == services_.options.host ||",
+                "if (true ||",
+            )
+        ],
+    ),
+    Mutant(
+        "orphan-every-unknown-copy",
+        "leak/orphans",
+        [
+            (
+                "core/retention/copy_erasure.cc",
+                "(frame.evidence.orphan_mask & bit) == 0 &&",
+                "false &&",
+            )
+        ],
+    ),
+    Mutant(
+        "recover-without-quarantine",
+        "P1/read-after-release",
+        [
+            (
+                "core/retention/quarantine.cc",
+                "return assume_current ? fact.value :",
+                "return true ? fact.value :",
+            )
+        ],
+    ),
+    Mutant(
+        "drain-last-witness",
+        "P1/unsafe-drain",
+        [(WITNESS_GROUP, "return (IsOwner() ? 1 : 2) -", "return (IsOwner() ? 0 : 2) -")],
     ),
     Mutant(
         "call-lost-flows-released",
