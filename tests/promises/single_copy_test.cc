@@ -51,7 +51,6 @@ TEST_F(SingleCopyTest, HostThatHasFinishedItsDrainTakesNoCopy) {
 
 TEST_F(SingleCopyTest, HostThatIsStillDrainingTakesACopyThatNoOtherTakes) {
   GetHost(1).Kill();
-  cluster->RunFor(15s);
   GetHost(2).SetDraining(true);
   const Coflow coflow = LaunchLocalFlow();
   ASSERT_EQ(GetError(coflow.sends[0]), std::nullopt);
