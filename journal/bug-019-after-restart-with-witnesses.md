@@ -1,21 +1,16 @@
 # K19: After a restart with witnesses down, intact flows are `unavailable` until those return or are declared removed
 
-Status: open
+Status: fixed
 
 **Found by** the checks of release 0.5.0.
 
-**Symptom.** A host restarts while two of its three witnesses are down, or any other host of a cluster of two or three. `Read` of
-its intact flows fails with `unavailable`, which names those hosts.
+**Symptom.** A host restarted while two of its three witnesses were down, or any other host of a cluster of two or three. `Read` of its intact flows failed with `unavailable`, and the only
+remedy was to declare those hosts gone for good. A drained host that left a cluster of three undeclared had the same effect.
 
-**Cause.** An old disk looks like an intact one. In a second run, the job has released the flow, only the silent hosts have
-that commit, and this host has returned to an older disk. Both runs are inside the fault model, and this host sees the same in both. So
-delivering the flow would undo a release.
+**Cause.** A block device that was rolled back looks like an intact one, and so does a directory that another daemon has replaced meanwhile. Only the silent hosts may know of a later release.
 
-**Fix.** None is possible within that model. A mark of a clean stop is in a backup too. The part about a host that never had a fact
-is smaller: the first election of three hosts again needs only two.
-
-A drained host counts as such a witness if it leaves a cluster of three undeclared, and the owner restarts before its witness set has changed. Only the
-running owner knows of the drain. A record of it on a disk can be old too: the host may have been undrained since, and have the only other replica of a commit.
+**Fix.** The error stays, since the host cannot know. It now names `coflow recover`, and with `--assume-current` that makes the flows readable at once, without the silent hosts; see [directory-votes.md](directory-votes.md).
+A drain ends only after every set has dropped the host, so its removal needs no declaration.
 
 **Rejected designs.** Neither was built.
 
@@ -24,5 +19,5 @@ running owner knows of the drain. A record of it on a disk can be old too: the h
 | A mark outside the data directory, such as in `/run`, shows that the disk is the last one that this machine used | A replacement daemon on another machine can have released the flow meanwhile. A reboot also erases the mark. |
 | `Release` waits for every witness, so that any one of them can answer for it | One silent witness then fails the releases of running hosts, in a cluster of three until it returns. A host whose witnesses are all down still waits. |
 
-**Tests.** `QuorumTest.OnlyADeclaredRemovalWaivesAVote` shows the remedy.
-`tests/reproductions/operations/restart_without_witnesses.py` and `operations/restart_just_after_undeclared_removal` are expected to fail.
+**Tests.** `DirectoryVoteTest.AssumeCurrentServesTheFlowsOfARestartedHost`, `QuorumTest.NoRemovalWaivesAVote` and `QuorumTest.DrainedHostNeedsNoDeclaration`. Scripts:
+`operations/restart_without_witnesses` and `operations/restart_just_after_undeclared_removal`.

@@ -13,7 +13,7 @@ its facts used the same versions, so the watermarks of each erased the other's f
 **Fix.** No search can tell a first start from a lost disk, so the mistake now costs nothing. Each first set starts a
 history with a random id, which is the high half of its epochs. A witness refuses a ballot of another history. The running
 owner then catches up with that history too, commits its own facts there, and only then lets the replicas of the
-first one go; see [Histories](../docs/state-machines.md#histories).
+first one go; see [directory-votes.md](directory-votes.md) for what has replaced that.
 
 **What failed.** The first fix made the owner store the earlier set and ask for a restart. That lost flows if it had
 written a fact in between, and its error wrongly named another daemon.

@@ -1,21 +1,15 @@
 # K763: A disk from an earlier history undoes a release that the witnesses still record
 
-Status: partly fixed
+Status: fixed
 Severity: wrong answer
-Remaining: In seed 76301396 of the `many-disks` campaign, a released flow is still readable after such a merge, for an undiagnosed reason.
 
-**Found by** seed 75850054 of the simulator's `many-disks` campaign.
+**Found by** seeds 75850054 and 76301396 of the simulator's `many-disks` campaign.
 
-**Symptom.** `P1/read-after-release`, beyond the fault model. A receiver and all its witnesses lose their disks, so it starts a new history. A job
-releases a coflow there. The receiver then returns to a disk of its first history, and `Read` returns the released flows.
+**Symptom.** `P1/read-after-release`. A receiver and all its witnesses lose their disks, so it starts a new history. A job releases a coflow there. The receiver then returns to a disk of its
+first history, and `Read` returns the released flows.
 
-**Cause.** In a merge of two histories, the facts on the owner's disk replaced those of the other history, including its releases.
+**Cause.** In a merge of two histories, the facts on the owner's disk replaced those of the other history. Repeating the other history's releases fixed only the first seed.
 
-**Fix.** The owner repeats those releases before it answers a `Read`. That includes a job's release of a coflow whose manifest that history lacked, except
-in a history of 0.5.0, which records an expiry in the same way. A record that has expired is a case of K2.
+**Fix.** Histories never merge; see [directory-votes.md](directory-votes.md). The owner fails with `unavailable`, and `coflow recover` quarantines what it inherits.
 
-**Cost.** None.
-
-**Tests.** `LostCommitTest.DiskOfAnEarlierHistoryUndoesNoRelease`, which failed without the fix.
-
-`status/history_merge_undoes_release` is expected to fail.
+**Tests.** `LostCommitTest.DiskOfAnEarlierHistoryUndoesNoRelease`, `HistoryTest`. Script: `status/history_merge_undoes_release`.

@@ -1,4 +1,4 @@
-# K813: Of two hosts, the survivor completes no stored coflow until the other returns or is declared removed
+# K813: Of two hosts, the survivor completes no stored coflow until the other returns or `coflow recover` is run
 
 Status: open
 Severity: other
@@ -10,6 +10,6 @@ Severity: other
 **Cause.** Silence no longer lowers a quorum.
 
 **Why it is not fixed.** The survivor could commit only to its own disk. In 0.5.0, the loss of that disk then lost manifests and undid
-releases. An error is the lesser fault.
+releases. An error is the lesser fault. With a new second host or `allow_single_copy`, `coflow recover` ends it, and on a running survivor quarantines nothing.
 
-**Tests.** `store/survivor_of_two_hosts_completes_nothing` is expected to fail.
+**Tests.** `DirectoryVoteTest.RunningHostRecoversWithoutAQuarantine` shows the remedy. `store/survivor_of_two_hosts_completes_nothing` is expected to fail.

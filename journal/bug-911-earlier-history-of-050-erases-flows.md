@@ -1,8 +1,7 @@
 # K911: A directory from an earlier life of a host under 0.5.0 erases its later flows
 
-Status: partly fixed
+Status: fixed
 Severity: lost data
-Remaining: The facts that 0.5.0 wrote stay exposed for as long as the host or a witness lacks the space to rewrite them, or they exceed 32 MiB and a witness still runs 0.5.0.
 
 **Found by** the independent, model-run test of the operator's tools.
 
@@ -12,22 +11,11 @@ from before that. The owners report that another daemon has run, and lose their 
 **Cause.** Every history that 0.5.0 starts has the id 0 and counts its epochs from the beginning, and the upgrade keeps it. The watermarks
 of the earlier history then covered the facts of the later one.
 
-**Fix.** With K903, an upgraded owner's epoch is above those of the earlier history. It commits every older fact again under such an
-epoch: up to 32 MiB in its catch-up, and otherwise in slices of 128 KiB afterwards. Before each, the owner and every witness must have eight times the
-remaining size or 256 MiB free; without that limit, the rewrite filled nearly full disks. It checks again twice a second. A witness that runs 0.5.0
-reports no free space, so more than 32 MiB wait for its upgrade.
+**Fix.** The upgraded coordinator records the directory ids in the set, under an epoch above those of the earlier history. The earlier directory is not named, so it is never merged; see [directory-votes.md](directory-votes.md).
 
-Until a fact is rewritten, a read quorum with the earlier directory sees one replica with the fact and one whose watermark covers it. So does a quorum
-with one old disk after a release, where the erasure is required. No rule that only reads the replicas can be right in both runs.
+Release 0.6.0 wrote every fact again under such an epoch instead. That needed free space on four hosts, filled nearly full disks, and left the facts exposed while space was short. It is deleted.
 
-The first fix made a restored owner ignore its own watermark instead. The independent, model-run test of that fix showed that a deputy, or a
-restart before the merge, still erased the facts of 0.5.0.
+**Cost.** None. The protection begins once the hosts are upgraded.
 
-**Cost.** All facts are written once more after the upgrade. An owner that still runs 0.5.0 is not protected.
-
-**Tests.** In `operations`: `upgrade_trusts_earlier_witness_set`, `upgrade_after_rollback_erases_flows_of_050`,
-`upgrade_with_reused_id_trusts_old_backup`, `upgrade_of_host_that_missed_rollback_erases_flows`,
-`upgrade_after_rollback_trusts_earlier_directory`, `upgrade_deputy_trusts_directory_before_rollback` and
-`upgrade_restart_trusts_earlier_directory`. The simulator cannot start history 0.
-`operations/upgrade_without_space_leaves_facts_of_050` failed without the slices, and `store/upgrade_fills_disks_with_rewritten_facts` without the limit.
-`operations/upgrade_with_lasting_lack_of_space` is expected to fail.
+**Tests.** In `operations`: `upgrade_trusts_earlier_witness_set`, `upgrade_with_reused_id_trusts_old_backup`, `upgrade_without_space_leaves_facts_of_050` and `upgrade_with_lasting_lack_of_space`.
+The simulator cannot start history 0.

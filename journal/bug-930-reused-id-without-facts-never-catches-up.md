@@ -1,9 +1,7 @@
 # K930: A new host with the id of one that had no facts never catches up
 
-Status: partly fixed
+Status: fixed
 Severity: other
-
-Remaining: After a cluster has shrunk to one host, a new host with a reused id catches up only once the last host that left is declared removed
 
 **Found by** the independent, model-run test of operations as a lead, and then by random membership changes in the simulator.
 
@@ -19,5 +17,6 @@ for its quorum.
 
 **Tests.** `ReusedIdTest.IdWithoutFactsCanBeReusedAfterItsWitnessesHaveLeftUndeclared` fails without the fix. Script:
 `operations/reused_id_without_facts_never_catches_up`.
-`operations/reused_id_after_shrinking_to_one_host` is expected to fail: a set of two witnesses needs both for an election. Dropping the draining one
-from it was rejected, because a drain before a restart would then leave the watermark on one disk (K446).
+
+A set of two witnesses still needed both for an election after the cluster had shrunk to one host. Now the last step of a drain removes the host from that set, if `allow_single_copy`
+permits it; see [directory-votes.md](directory-votes.md). `ReusedIdTest.ClusterShrinksToOneHostAndGrowsAgain` and `operations/reused_id_after_shrinking_to_one_host` cover that.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: other
-Remaining: A host that was paused or cut off until both others had elected a deputy still commits nothing while one of those is down, as after a restart.
+Remaining: A host that was paused or cut off until both others had elected a deputy still commits nothing while one of those is down, as after a restart, unless `coflow recover` is run on it.
 
 **Found by** the independent, model-run test of clients' histories.
 
