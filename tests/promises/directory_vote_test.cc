@@ -183,6 +183,43 @@ TEST_F(DirectoryVoteTest, RunningHostRecoversWithoutAQuarantine) {
   EXPECT_FALSE(IsReadable(released));
 }
 
+// Hosts 3 to 5 get the disks of an identical run, in which another daemon has recovered as host 0.
+TEST_F(DirectoryVoteTest, ReplacedDaemonDoesNotRecoverWithItsOwnTable) {
+  const Coflow released = StoreCoflow();
+  LoseQuorum();
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
+  const Snapshots snapshots = TakeSnapshots({3, 4, 5});
+
+  StartCluster(6);
+  StoreCoflow();
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return !HasFrame<WitnessOpenFrame>(
+        datagram, [](const auto& frame) { return frame.owner == 0 && frame.ballot.epoch != 0; });
+  });
+  for (const HostId host : {1, 2}) GetHost(host).Kill();
+  RestoreSnapshots(snapshots);
+  const Result<RecoverySummary> refused = RecoverHistory(0);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("restart"));
+}
+
+TEST_F(DirectoryVoteTest, InitAndRecoverTakeSecondsWithATenthOfTheHostsDown) {
+  StartCluster(300, {0});
+  for (HostId host = 5; host < 290; host += 10) GetHost(host).Kill();
+  AddHosts({0});
+  Time start_time = cluster->GetTime();
+  ASSERT_EQ(InitializeHistory(0), std::nullopt);
+  EXPECT_LT(cluster->GetTime() - start_time, 3s);
+  const Coflow coflow = StoreCoflow();
+  LoseQuorum();
+  start_time = cluster->GetTime();
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+  EXPECT_LT(cluster->GetTime() - start_time, 4s);
+}
+
 TEST_F(DirectoryVoteTest, NoFaultDuringARecoveryLeavesAFlowUnquarantined) {
   for (const bool is_disk_lost : {false, true}) {
     for (Duration delay = 0us; delay < 30ms; delay += 500us) {

@@ -80,7 +80,7 @@ bool HistoryCommands::IsReady() const {
 }
 
 bool HistoryCommands::IsSearchOver(const WitnessSearch& search) const {
-  return search.HasVisitedAllHosts() &&
+  return search.HasVisitedAllHosts() && search.CountAwaitedHosts() == 0 &&
          services_.now >= step_time_ + services_.options.outcome_timeout;
 }
 
@@ -152,11 +152,12 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
     return MakeError(ErrorCode::kUnavailable, "no responding host has facts to recover; {}",
                      group_.Diagnose().message);
   }
-  if (delegate_.HasMerged() && search.FindCurrentSet() == nullptr) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "host {} has a second history of its facts; restart this daemon, and then run "
-                     "`coflow recover` again",
-                     host);
+  if (delegate_.HasMerged() && !IsTableCurrent(search)) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "other hosts have facts of host {} that this daemon lacks; restart it, and then "
+        "run `coflow recover` again",
+        host);
   }
   const std::vector<HostId> registrars = ListRegistrars(*services_.options.membership, host);
   if (!HasQuorum(Quorum::kWrite, registrars,
@@ -170,6 +171,13 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
   if (search.ChooseFirstVoters().witnesses.empty() && !services_.options.allow_single_copy)
     return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));
   return {};
+}
+
+bool HistoryCommands::IsTableCurrent(const WitnessSearch& search) const {
+  const WitnessSet* set = search.FindCurrentSet();
+  return set != nullptr && set->GetHistory() == group_.GetWitnessSet().GetHistory() &&
+         std::ranges::none_of(search.GetResponses(),
+                              [&](const auto& entry) { return group_.IsReplacedBy(entry.second); });
 }
 
 void HistoryCommands::AdvanceReading(const WitnessSearch& search) {

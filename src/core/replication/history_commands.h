@@ -56,6 +56,8 @@ class HistoryCommands {
   Result<> AdvanceInitialization(const WitnessSearch& search);
   Result<> AdvanceSearch(const WitnessSearch& search);
   [[nodiscard]] Result<> CheckRecovery(const WitnessSearch& search) const;
+  // Whether no response contradicts the table of an incarnation that has merged.
+  [[nodiscard]] bool IsTableCurrent(const WitnessSearch& search) const;
   void AdvanceReading(const WitnessSearch& search);
   void InheritBestHistory(const WitnessSearch& search);
   void StartHistory(const WitnessSearch& search);

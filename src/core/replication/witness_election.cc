@@ -231,14 +231,15 @@ void WitnessGroup::Resign() {
   delegate_.HandleResignation();
 }
 
-bool WitnessGroup::ResignIfSuperseded(FactVersion version) {
-  if (own_epochs_.empty() || version.epoch < *own_epochs_.begin() ||
-      own_epochs_.contains(version.epoch) ||
-      GetHistoryId(version.epoch) != GetWitnessSet().GetHistory()) {
-    return false;
-  }
-  Resign();
-  return true;
+bool WitnessGroup::IsOfLaterDaemon(uint64_t epoch) const {
+  return !own_epochs_.empty() && epoch > *own_epochs_.begin() && !own_epochs_.contains(epoch) &&
+         GetHistoryId(epoch) == GetWitnessSet().GetHistory();
+}
+
+// A daemon commits before its first watermark. The scan would find that only after the election,
+// when this one already overwrites the replicas.
+bool WitnessGroup::IsReplacedBy(const WitnessStateFrame& response) const {
+  return IsOfLaterDaemon(response.watermark.epoch) || IsOfLaterDaemon(response.fact_epoch);
 }
 
 void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
@@ -250,9 +251,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
   if (!frame.has_store) return void(storeless_hosts_.insert(peer));
   if (state_ != CoordinatorState::kSearching) {
     if (HandleOtherHistory(peer, frame)) return;
-    // A daemon commits before its first watermark. The scan would find that only after the
-    // election, when this one already overwrites the replicas.
-    if (ResignIfSuperseded(frame.watermark) || ResignIfSuperseded({frame.fact_epoch, 0})) return;
+    if (IsReplacedBy(frame)) return Resign();
     AdoptSet(frame.witnesses);
   }
   if (frame.has_other_coordinator && !IsOwner()) {

@@ -367,7 +367,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessPageFrame& frame) {
   if (!differences) return;
   if (IsPostponed(*link)) return link->Open(/*with_session=*/false);
   for (const FactChange& change : *differences) {
-    if (ResignIfSuperseded(change.version)) return;
+    if (IsOfLaterDaemon(change.version.epoch)) return Resign();
   }
   delegate_.HandleScanEnd(*link, *differences);
   // The witness learns that its replica is complete, once this host has caught up.

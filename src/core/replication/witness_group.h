@@ -110,6 +110,8 @@ class WitnessGroup {
   [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
   // Whether the set names the directory that `link` has last shown, as a witness.
   [[nodiscard]] bool IsNamedWitness(const WitnessLink& link) const;
+  // Whether `response` shows a change by a daemon that has replaced this one.
+  [[nodiscard]] bool IsReplacedBy(const WitnessStateFrame& response) const;
   // Whether every witness has a session, and the set is not being changed.
   [[nodiscard]] bool HasAllSessions() const;
   // Whether the acknowledgements of `hosts` would commit a change now.
@@ -178,8 +180,7 @@ class WitnessGroup {
   // Returns true if `frame` is of another history than the set.
   bool HandleOtherHistory(HostId peer, const WitnessStateFrame& frame);
   void Resign();
-  // See StartFencing. Returns true if it has resigned.
-  bool ResignIfSuperseded(FactVersion version);
+  [[nodiscard]] bool IsOfLaterDaemon(uint64_t epoch) const;  // See StartFencing.
 
   // Whether `host` can be a voter now.
   [[nodiscard]] bool IsEligible(HostId host) const;

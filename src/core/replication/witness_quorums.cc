@@ -103,7 +103,7 @@ bool WitnessGroup::HasCommitQuorum(LinkPredicate predicate) const {
            HasLinkQuorum(Quorum::kWrite, set.current, GetWitnesses(), predicate);
   }
   // If any other host could be a witness, a commit waits for the first one.
-  return GetWitnesses().empty() ? IsOnlyStoringHost() : HasReplicaQuorum(set.current, predicate);
+  return GetWitnesses().empty() ? links_.empty() : HasReplicaQuorum(set.current, predicate);
 }
 
 bool WitnessGroup::IsWriteQuorum(const std::vector<HostId>& hosts) const {

@@ -83,8 +83,7 @@ void WitnessSearch::SendBatch() {
     if (retry_count++ == options.burst_size) break;
     SendQuery(host, query);
   }
-  size_t count = std::ranges::count_if(
-      queries_, [&](const auto& entry) { return entry.second.attempt_count <= kPromptQueryCount; });
+  size_t count = CountAwaitedHosts();
   offset_ = VisitRing(*services_.options.membership, owner_, offset_, [&](HostId host) {
     if (HasResponded(host) || queries_.contains(host)) return true;
     if (count++ >= window_size) return false;
@@ -109,6 +108,11 @@ const WitnessStateFrame* WitnessSearch::FindResponse(HostId host) const {
 
 bool WitnessSearch::HasVisitedAllHosts() const {
   return offset_ >= GetRingSize(*services_.options.membership, owner_);
+}
+
+size_t WitnessSearch::CountAwaitedHosts() const {
+  return std::ranges::count_if(
+      queries_, [](const auto& entry) { return entry.second.attempt_count <= kPromptQueryCount; });
 }
 
 std::vector<HostId> WitnessSearch::ListSilentHosts() const {

@@ -36,6 +36,8 @@ class WitnessSearch {
   [[nodiscard]] bool HasResponded(HostId host) const { return responses_.contains(host); }
   [[nodiscard]] bool HasVisitedAllHosts() const;
   [[nodiscard]] bool HasAllResponses() const { return HasVisitedAllHosts() && queries_.empty(); }
+  // Those that were queried, and have neither responded nor had time to.
+  [[nodiscard]] size_t CountAwaitedHosts() const;
   // The nearest of the hosts that have not responded.
   [[nodiscard]] std::vector<HostId> ListSilentHosts() const;
   // Whether half of the candidate voters have responded, and the others have missed a query.
