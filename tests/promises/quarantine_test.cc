@@ -149,6 +149,20 @@ TEST_F(QuarantineTest, ReleasesOfTheSurvivingWitnessAreAdopted) {
   EXPECT_THAT(ReadVerified(partial, 0, kFlowBytes), ElementsAre(1));
 }
 
+TEST_F(QuarantineTest, FlowWhoseReleaseWasLostIsNotReportedAsLostData) {
+  const Coflow coflow = StoreCoflow();
+  const Snapshots snapshots = TakeSnapshots({1, 2, 3});
+  ReleaseFlows(coflow);
+  cluster->RunFor(10s);
+  GetHost(0).Kill();
+  GetHost(0).WipeDisk();
+  RestoreFiles(snapshots);
+  ASSERT_TRUE(GetHost(0).Start());
+  Recover();
+  for (const bool allows_unknown_status : {false, true})
+    EXPECT_EQ(GetError(StartRead(coflow, {}, allows_unknown_status)), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(QuarantineTest, PowerLossDuringTheRecoveryUndoesNoRelease) {
   for (Duration delay = 0s; delay < 20ms; delay += 500us) {
     SCOPED_TRACE(delay / 1us);

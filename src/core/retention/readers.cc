@@ -381,6 +381,13 @@ Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) 
         .value();
   }
   const std::optional<HostId> host = FindSource(flow);
+  if (!host && holding.quarantine == Quarantine::kRecovered) {
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "no host has flow {} of coflow {}, which may have been released before "
+                     "`coflow recover`; pass flow_ids to read the others",
+                     flow.attempt.flow_id, holding.spec.id)
+        .value();
+  }
   if (!host) {
     return MakeError(ErrorCode::kDataLoss,
                      "this host lost flow {} of coflow {}, and no other host has a copy",
