@@ -48,6 +48,8 @@ struct SimulatedDatagram {
   uint32_t sequence = 0;
   uint8_t queue = 0;
   bool has_payload = false;
+  uint8_t port_index = 0;
+  bool may_be_segmented = true;
   uint32_t size = 0;
   Time arrival_time;  // In the socket of its destination.
   std::vector<std::byte> buffer;

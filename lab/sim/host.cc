@@ -207,8 +207,6 @@ Result<> SimulatedHost::Start() {
   node_options.host = id_;
   node_options.membership = membership_;
   node_options.boot_id = DrawRandom() | 1;
-  node_options.is_rollback_confirmed = is_rollback_confirmed_;
-  node_options.is_unreleased_confirmed = is_unreleased_confirmed_;
   node_options.clock_id = clock_id_;
   node_options.start_unix_seconds = queue_.GetTime().time_since_epoch() / std::chrono::seconds(1);
   if (boot_id_ == 0) {
@@ -422,6 +420,8 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->sequence = TakeSequence(header.peer);
   datagram->queue = header.queue;
   datagram->has_payload = header.has_payload;
+  datagram->port_index = header.port_index;
+  datagram->may_be_segmented = header.may_be_segmented;
   datagram->size = static_cast<uint32_t>(size);
   if (options_.drops_gather_proposals) RemoveGatherProposals(*datagram);
   if (options_.on_stamp) {

@@ -99,8 +99,6 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   [[nodiscard]] Duration GetCpuTime() const { return cpu_time_; }
   // Applies from the next Start.
   void SetStoreKind(StoreKind kind) { store_kind_ = kind; }
-  void SetRollbackConfirmed(bool is_confirmed) { is_rollback_confirmed_ = is_confirmed; }
-  void SetUnreleasedConfirmed(bool is_confirmed) { is_unreleased_confirmed_ = is_confirmed; }
   // Restore and Wipe require a stopped daemon.
   MemoryFileSystem& GetFileSystem() { return *file_system_; }
   // These two require a stopped daemon.
@@ -155,8 +153,6 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   const SimulatedClusterOptions& options_;
   std::shared_ptr<const Membership> membership_ = options_.node.membership;
   StoreKind store_kind_ = options_.store_kind;
-  bool is_rollback_confirmed_ = false;
-  bool is_unreleased_confirmed_ = false;
   EventQueue& queue_;
   Fabric& fabric_;
   Policy* policy_ = nullptr;

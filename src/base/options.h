@@ -138,11 +138,6 @@ struct NodeOptions {
   // The bounded wait for evidence before kOutcomeUnknown.
   Duration outcome_timeout = std::chrono::seconds(2);
 
-  // The operator states that the data directory of 0.3.0 is no backup; see Quarantine.
-  bool is_rollback_confirmed = false;
-  // The operator states that no job has released the coflows which that directory lacks.
-  bool is_unreleased_confirmed = false;
-
   // Only the simulator clears this, to measure what shedding gains; see journal/shedding.md.
   bool is_shedding_enabled = true;
 

@@ -13,4 +13,7 @@ inline constexpr uint8_t kBulkQueue = 2;
 inline constexpr uint8_t kDemotedQueue = 1;  // All payload of a demoted coflow.
 inline constexpr std::array kUsedQueues{kDemotedQueue, kBulkQueue, kQueryQueue, kControlQueue};
 
+// The source ports of a host. Index 0 is the port on which it receives.
+inline constexpr uint8_t kSourcePortCount = 8;
+
 }  // namespace coflow

@@ -17,6 +17,9 @@ struct DatagramHeader {
   // Send to the source address of the datagram being handled, not to the peer's known address.
   bool to_source_address = false;
   bool to_configured_address = false;  // Even if another one has been adopted.
+  uint8_t port_index = 0;              // Of the source port; see kSourcePortCount.
+  // The datagram may share a segmentation offload call with its neighbours.
+  bool may_be_segmented = true;
 };
 
 // What the envelope of a received datagram has authenticated.
@@ -36,6 +39,8 @@ class Environment {
   // Sends the first `size` reserved bytes. Consecutive data datagrams of a flow have equal sizes,
   // except the last, so that they can share one segmentation offload call.
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
+  // Whether the driver still holds datagrams of `queue` back. The kernel's queues do not count.
+  [[nodiscard]] virtual bool HasQueuedDatagrams(uint8_t /*queue*/) const { return false; }
   // The datagram being handled answered a challenge: its source address is the peer's address.
   virtual void AdoptSourceAddress(HostId peer) = 0;
   // Whether the datagram being handled came from the address that the cluster file has for `peer`.

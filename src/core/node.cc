@@ -49,6 +49,7 @@ struct Node::Impl {
           peers.HandlePong(origin, frame);
           ports.HandlePong(frame);
         },
+        [&](const PortProbeFrame& frame) { peers.HandlePortProbe(peer, frame); },
         [&](const ShutdownFrame& /*frame*/) {
           if (peers.HandleShutdown(peer)) gathers.HandleShutdown(peer);
         },

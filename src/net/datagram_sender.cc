@@ -69,8 +69,8 @@ void SendBatch::Commit(const Route& route, size_t plaintext_bytes,
                        std::optional<uint32_t> corrupted_bit) {
   const auto size = static_cast<uint32_t>(plaintext_bytes + kEnvelopeBytes);
   const auto can_extend = [&](const Run& run) {
-    return run.route == route && size <= run.segment_bytes && !corrupted_bit &&
-           !run.corrupted_bit && run.total_bytes % run.segment_bytes == 0 &&
+    return run.route == route && route.may_be_segmented && size <= run.segment_bytes &&
+           !corrupted_bit && !run.corrupted_bit && run.total_bytes % run.segment_bytes == 0 &&
            run.total_bytes + size <= std::min(kMaxRunBytes, kMaxSegmentCount * run.segment_bytes);
   };
   if (!runs_.empty() && can_extend(runs_.back())) {
@@ -131,9 +131,13 @@ bool DatagramSender::Seal(const Message& message) {
 int DatagramSender::SendPrefix(std::span<const Message> messages) {
   std::array<mmsghdr, kMessagesPerCall> headers;
   std::array<MessageStorage, kMessagesPerCall> storage;
-  const size_t count = std::min(messages.size(), kMessagesPerCall);
-  for (size_t index = 0; index < count; ++index) {
-    const Message& message = messages[index];
+  const uint8_t port_index = messages.front().route.port_index;
+  const int descriptor = socket_.GetSendDescriptor(port_index);
+  if (descriptor < 0) return -EADDRNOTAVAIL;
+  size_t count = 0;
+  for (const Message& message : messages.first(std::min(messages.size(), kMessagesPerCall))) {
+    if (message.route.port_index != port_index) break;
+    const size_t index = count++;
     storage[index] = {message.route.address, {message.bytes.data(), message.bytes.size()}};
     msghdr& header = headers[index].msg_hdr;
     header = {.msg_name = storage[index].address.GetSockaddr(),
@@ -149,8 +153,7 @@ int DatagramSender::SendPrefix(std::span<const Message> messages) {
     }
   }
   call_count_.Add(1);
-  const int sent_count =
-      socket_.GetCalls().SendMessages(socket_.GetSendDescriptor(), headers.data(), count);
+  const int sent_count = socket_.GetCalls().SendMessages(descriptor, headers.data(), count);
   if (sent_count < 0) return -errno;
   for (const Message& message : messages.first(sent_count)) {
     datagram_count_.Add(message.GetDatagramCount());
@@ -163,7 +166,8 @@ int DatagramSender::SendPrefix(std::span<const Message> messages) {
 void DatagramSender::SendMessages(std::span<const Message> messages) {
   while (!messages.empty()) {
     int result = SendPrefix(messages);
-    if (CanBeIcmpError(-result) || (result == -EAGAIN && socket_.ReplaceSendSocket())) {
+    if (CanBeIcmpError(-result) ||
+        (result == -EAGAIN && socket_.ReplaceSendSocket(messages.front().route.port_index))) {
       result = SendPrefix(messages);
     }
     if (result > 0) {

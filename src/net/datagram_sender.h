@@ -11,6 +11,8 @@ namespace coflow {
 struct Route {
   HostId peer = kUnknownHost;
   uint8_t dscp = 0;
+  uint8_t port_index = 0;
+  bool may_be_segmented = true;
   SocketAddress address;
 
   bool operator==(const Route&) const = default;
@@ -83,7 +85,8 @@ class DatagramSender {
   };
 
   bool Seal(const Message& message);
-  // Returns how many of the first messages the kernel accepted, or the first one's errno, negated.
+  // Sends the first messages that share a source port. Returns how many the kernel accepted, or the
+  // first one's errno, negated.
   int SendPrefix(std::span<const Message> messages);
   void SendMessages(std::span<const Message> messages);
   void SendSegmentsSeparately(const Message& message, int error);

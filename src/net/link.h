@@ -125,6 +125,7 @@ class Link {
   // As in Environment.
   virtual MutableBytes ReserveDatagram() = 0;
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
+  [[nodiscard]] virtual bool HasQueuedDatagrams(uint8_t /*queue*/) const { return false; }
   virtual void AdoptSourceAddress(HostId peer) = 0;
   virtual void RestoreConfiguredAddress(HostId peer) = 0;
   [[nodiscard]] virtual bool IsFromConfiguredAddress(HostId peer) const = 0;

@@ -84,6 +84,9 @@ class Port {
 
   [[nodiscard]] bool IsIdle() const { return departure_ == kNever; }
   [[nodiscard]] bool HasWaiting() const { return occupied_queues_ != 0; }
+  [[nodiscard]] bool HasWaitingIn(uint8_t queue) const {
+    return (occupied_queues_ >> queue & 1) != 0;
+  }
   [[nodiscard]] uint64_t GetBufferedBytes() const { return buffered_bytes_; }
 
  private:

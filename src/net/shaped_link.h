@@ -20,6 +20,9 @@ class ShapedLink final : public Link {
   void Receive(Time now, Time end_time, bool is_readable, Handler handler) override;
   MutableBytes ReserveDatagram() override { return reserved_; }
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
+  [[nodiscard]] bool HasQueuedDatagrams(uint8_t queue) const override {
+    return egress_.HasWaitingIn(queue);
+  }
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
   void RestoreConfiguredAddress(HostId peer) override { link_->RestoreConfiguredAddress(peer); }
   [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override {

@@ -65,6 +65,7 @@ class ShapedPort {
   }
 
   void OverrideRate(double mbps) { port_.OverrideRate(mbps); }
+  [[nodiscard]] bool HasWaitingIn(uint8_t queue) const { return port_.HasWaitingIn(queue); }
   [[nodiscard]] uint64_t GetDropCount() const { return drop_count_; }
 
  private:

@@ -134,7 +134,10 @@ MutableBytes UdpLink::ReserveDatagram() {
 }
 
 Route UdpLink::GetRoute(const DatagramHeader& header) const {
-  Route route{.peer = header.peer, .dscp = dscp_map_[header.queue]};
+  Route route{.peer = header.peer,
+              .dscp = dscp_map_[header.queue],
+              .port_index = header.port_index,
+              .may_be_segmented = header.may_be_segmented};
   if (header.to_source_address) {
     route.address = source_address_;
   } else if (header.peer < addresses_.size()) {

@@ -54,9 +54,11 @@ UdpSocket::UdpSocket(const LinkOptions& options)
       log_warning_(options.log_warning) {}
 
 UdpSocket::~UdpSocket() {
-  send_fork_guard_.Reset();
+  for (SendSocket& socket : send_sockets_) {
+    socket.fork_guard.Reset();
+    if (socket.descriptor >= 0) close(socket.descriptor);
+  }
   fork_guard_.Reset();
-  if (send_descriptor_ >= 0) close(send_descriptor_);
   if (descriptor_ >= 0) close(descriptor_);
 }
 
@@ -66,7 +68,7 @@ tl::unexpected<Error> UdpSocket::MakeSocketError(std::string_view action) const 
                    FormatAddress(address_), cause);
 }
 
-Result<int> UdpSocket::OpenSocket(std::initializer_list<Option> options) const {
+Result<int> UdpSocket::OpenSocket(uint16_t port, std::initializer_list<Option> options) const {
   const int descriptor = socket(address_.GetFamily(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return MakeSocketError("create");
   absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
@@ -79,24 +81,32 @@ Result<int> UdpSocket::OpenSocket(std::initializer_list<Option> options) const {
     return MakeSocketError("configure");
   // Optional. The kernel's receive offload can consult any socket of the port.
   set_option({SOL_UDP, UDP_GRO, 1});
-  if (bind(descriptor, address_.GetSockaddr(), address_.GetSize()) != 0)
+  const SocketAddress address = address_.WithPort(port);
+  if (bind(descriptor, address.GetSockaddr(), address.GetSize()) != 0)
     return MakeSocketError("bind");
   std::move(close_descriptor).Cancel();
   return descriptor;
 }
 
+uint16_t UdpSocket::SharePort(int descriptor) const {
+  calls_.SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+  SocketAddress address;
+  socklen_t size = SocketAddress::kMaxSize;
+  getsockname(descriptor, address.GetSockaddr(), &size);
+  return address.GetPort();
+}
+
 Result<> UdpSocket::Configure(const LinkOptions& options) {
   // Without SO_REUSEPORT, so that it fails if another node has the port.
-  const Result<int> exclusive = OpenSocket({});
+  const Result<int> exclusive = OpenSocket(address_.GetPort(), {});
   if (!exclusive) return tl::unexpected(exclusive.error());
-  socklen_t size = SocketAddress::kMaxSize;
-  getsockname(*exclusive, address_.GetSockaddr(), &size);
-  calls_.SetOption(*exclusive, SOL_SOCKET, SO_REUSEPORT, 1);
-  const Result<int> shared = OpenSocket({{SOL_SOCKET, SO_REUSEPORT, 1},
-                                         {SOL_SOCKET, SO_RCVBUF, buffer_bytes_},
-                                         {SOL_SOCKET, SO_TIMESTAMPNS, 1},
-                                         {IPPROTO_IP, IP_RECVTOS, 1},
-                                         {IPPROTO_IPV6, IPV6_RECVTCLASS, 1}});
+  send_sockets_[0].port = SharePort(*exclusive);
+  address_ = address_.WithPort(send_sockets_[0].port);
+  const Result<int> shared = OpenSocket(address_.GetPort(), {{SOL_SOCKET, SO_REUSEPORT, 1},
+                                                             {SOL_SOCKET, SO_RCVBUF, buffer_bytes_},
+                                                             {SOL_SOCKET, SO_TIMESTAMPNS, 1},
+                                                             {IPPROTO_IP, IP_RECVTOS, 1},
+                                                             {IPPROTO_IPV6, IPV6_RECVTCLASS, 1}});
   close(*exclusive);
   if (!shared) return tl::unexpected(shared.error());
   descriptor_ = *shared;
@@ -108,26 +118,29 @@ Result<> UdpSocket::Configure(const LinkOptions& options) {
     return MakeSocketError("configure");
   }
   receive_capacity_ = ComputeReceiveCapacity(ReadReceiveBufferSize(), options.mtu);
-  return ReplaceSendSocket().map([&] {
-    supports_segmentation_ = calls_.SetOption(send_descriptor_, SOL_UDP, UDP_SEGMENT, 0) == 0;
+  return ReplaceSendSocket(0).map([&] {
+    supports_segmentation_ = calls_.SetOption(GetSendDescriptor(0), SOL_UDP, UDP_SEGMENT, 0) == 0;
   });
 }
 
-Result<> UdpSocket::ReplaceSendSocket() {
+Result<> UdpSocket::ReplaceSendSocket(uint8_t port_index) {
+  SendSocket& socket = send_sockets_[port_index];
   // PMTUDISC_PROBE sets DF and ignores the path MTU learned from ICMP, which is unauthenticated.
   // RECVERR makes a send fail if the qdisc drops it. It also queues ICMP errors, which are never
   // read, so the receive buffer is as small as possible.
-  return OpenSocket({{SOL_SOCKET, SO_REUSEPORT, 1},
-                     {SOL_SOCKET, SO_SNDBUF, buffer_bytes_},
-                     {SOL_SOCKET, SO_RCVBUF, 0},
-                     {IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE},
-                     {IPPROTO_IP, IP_RECVERR, 1},
-                     {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE},
-                     {IPPROTO_IPV6, IPV6_RECVERR, 1}})
+  // With SO_REUSEPORT, the kernel could choose an ephemeral port that another socket has.
+  return OpenSocket(socket.port, {{SOL_SOCKET, SO_REUSEPORT, socket.port != 0},
+                                  {SOL_SOCKET, SO_SNDBUF, buffer_bytes_},
+                                  {SOL_SOCKET, SO_RCVBUF, 0},
+                                  {IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE},
+                                  {IPPROTO_IP, IP_RECVERR, 1},
+                                  {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE},
+                                  {IPPROTO_IPV6, IPV6_RECVERR, 1}})
       .map([&](int descriptor) {
-        send_fork_guard_ = ForkGuard(descriptor);
-        if (send_descriptor_ >= 0) close(send_descriptor_);
-        send_descriptor_ = descriptor;
+        if (socket.port == 0) socket.port = SharePort(descriptor);
+        socket.fork_guard = ForkGuard(descriptor);
+        if (socket.descriptor >= 0) close(socket.descriptor);
+        socket.descriptor = descriptor;
       });
 }
 

@@ -1,4 +1,5 @@
-// The link's UDP port: one socket that receives, and sockets on the same port that only send.
+// The link's UDP sockets: one that receives, and others that only send. The first of those shares
+// the port; the rest open ephemeral ports at their first use (see kSourcePortCount).
 //
 // A datagram counts against its socket's send buffer until the device has sent it, so datagrams
 // that wait for the link-layer address of a dead host can fill the buffer for seconds. A socket
@@ -10,6 +11,7 @@
 #include <atomic>
 
 #include "base/fork_guard.h"
+#include "base/queues.h"
 #include "net/link.h"
 
 namespace coflow {
@@ -41,10 +43,14 @@ class UdpSocket {
 
   [[nodiscard]] int GetDescriptor() const { return descriptor_; }
   // One thread at a time may use these two.
-  [[nodiscard]] int GetSendDescriptor() const { return send_descriptor_; }
+  // Negative if the socket cannot be opened.
+  int GetSendDescriptor(uint8_t port_index) {
+    const SendSocket& socket = send_sockets_[port_index];
+    return socket.descriptor >= 0 || ReplaceSendSocket(port_index) ? socket.descriptor : -1;
+  }
   // The kernel still sends what the old socket has queued. After a failure the old one stays in
   // use.
-  Result<> ReplaceSendSocket();
+  Result<> ReplaceSendSocket(uint8_t port_index);
   [[nodiscard]] SocketCalls& GetCalls() const { return calls_; }
   [[nodiscard]] bool SupportsSegmentation() const { return supports_segmentation_; }
   [[nodiscard]] uint64_t GetReceiveCapacity() const { return receive_capacity_; }
@@ -62,18 +68,24 @@ class UdpSocket {
     int name;
     int value;
   };
+  struct SendSocket {
+    int descriptor = -1;
+    uint16_t port = 0;
+    ForkGuard fork_guard;
+  };
 
   explicit UdpSocket(const LinkOptions& options);
   Result<> Configure(const LinkOptions& options);
   [[nodiscard]] tl::unexpected<Error> MakeSocketError(std::string_view action) const;
-  // Returns a descriptor that is bound to address_.
-  [[nodiscard]] Result<int> OpenSocket(std::initializer_list<Option> options) const;
+  // Returns a descriptor that is bound to `port` of address_.
+  [[nodiscard]] Result<int> OpenSocket(uint16_t port, std::initializer_list<Option> options) const;
+  // Lets further sockets share the port of `descriptor`, and returns that port.
+  [[nodiscard]] uint16_t SharePort(int descriptor) const;
   [[nodiscard]] uint64_t ReadReceiveBufferSize() const;
 
   int descriptor_ = -1;
-  int send_descriptor_ = -1;
   ForkGuard fork_guard_;
-  ForkGuard send_fork_guard_;
+  std::array<SendSocket, kSourcePortCount> send_sockets_;
   SocketAddress address_;
   int buffer_bytes_;
   SocketCalls& calls_;

@@ -102,6 +102,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
     }
     link_->CommitDatagram(header, size);
   }
+  [[nodiscard]] bool HasQueuedDatagrams(uint8_t queue) const override {
+    return link_->HasQueuedDatagrams(queue);
+  }
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
   void RestoreConfiguredAddress(HostId peer) override { link_->RestoreConfiguredAddress(peer); }
   [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override {

@@ -13,15 +13,14 @@
 namespace coflow {
 
 // The order is the wire format: append only.
-using Frame =
-    std::variant<PingFrame, PongFrame, QueueProbeFrame, ThresholdFrame, OfferFrame, DataFrame,
-                 GrantFrame, RequestFrame, ReplyFrame, CallProgressFrame, GatherStatusFrame,
-                 GatherProposalFrame, ReceiptFrame, WithdrawFrame, FlowListFrame, ReportFrame,
-                 StatusFrame, StatusAckFrame, CopyOfferFrame, CopyRequestFrame, CopyResultFrame,
-                 HeldCopiesFrame, ObsoleteCopiesFrame, WitnessOpenFrame, WitnessStateFrame,
-                 WitnessWriteFrame, WitnessAckFrame, WitnessScanFrame, WitnessPageFrame,
-                 WitnessNoticeFrame, CopyLossFrame, HandlerOverrunFrame, CopyHandoverFrame,
-                 CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame,
-                 LegacyCopiesFrame, ShutdownFrame, CopyTombstonesFrame, OutlierFrame>;
+using Frame = std::variant<
+    PingFrame, PongFrame, QueueProbeFrame, ThresholdFrame, OfferFrame, DataFrame, GrantFrame,
+    RequestFrame, ReplyFrame, CallProgressFrame, GatherStatusFrame, GatherProposalFrame,
+    ReceiptFrame, WithdrawFrame, FlowListFrame, ReportFrame, StatusFrame, StatusAckFrame,
+    CopyOfferFrame, CopyRequestFrame, CopyResultFrame, HeldCopiesFrame, ObsoleteCopiesFrame,
+    WitnessOpenFrame, WitnessStateFrame, WitnessWriteFrame, WitnessAckFrame, WitnessScanFrame,
+    WitnessPageFrame, WitnessNoticeFrame, CopyLossFrame, HandlerOverrunFrame, CopyHandoverFrame,
+    CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame, LegacyCopiesFrame,
+    ShutdownFrame, CopyTombstonesFrame, OutlierFrame, PortProbeFrame>;
 
 }  // namespace coflow

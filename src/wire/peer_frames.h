@@ -2,8 +2,11 @@
 // their sender's incarnation; core/peer/peers.h describes the handshake.
 #pragma once
 
+#include <array>
+
 #include "base/codec.h"
 #include "base/payload.h"
+#include "base/queues.h"
 
 namespace coflow {
 
@@ -50,6 +53,8 @@ struct PongFrame {
   bool has_failed_disk = false;
   // The Ping came from another address than the responder's cluster file has for the requester.
   bool has_other_address = false;
+  // The source port of this Pong is not the one on which the responder receives.
+  bool is_from_other_port = false;
   std::optional<PingFrame> ping;  // Continues the handshake in the other direction.
   Time sent_time;                 // On the responder's clock.
   Duration hold_time{};           // For how long the Ping waited in the responder's socket.
@@ -62,12 +67,30 @@ struct PongFrame {
   void Serialize(Codec& codec) {
     codec(Fixed64{nonce}, ping_time);
     SerializeFlags(codec, was_padded, is_first_contact, has_other_incarnation, is_host_duplicated,
-                   has_failed_disk, has_other_address);
+                   has_failed_disk, has_other_address, is_from_other_port);
     codec(ping, sent_time, hold_time);
     codec.Require(hold_time >= Duration::zero());
     const bool has_directory = Codec::kIsDecoder || continuity_id != 0;
     if (has_directory || capabilities != 0) SerializeTrailingFields(codec, capabilities);
     if (has_directory) SerializeTrailingFields(codec, Fixed64{continuity_id});
+  }
+};
+
+// Compares the paths from two source ports; see core/peer/source_port_selector.h.
+struct PortProbeFrame {
+  using Counts = std::array<uint8_t, kSourcePortCount>;
+
+  uint64_t nonce = 0;        // The probes with one nonce are counted together.
+  uint64_t peer_nonce = 0;   // Of the probes in `received_counts`.
+  uint8_t round = 0;         // The receiver responds once to each round. 0 in a response.
+  uint8_t port_index = 0;    // Of this datagram's source port.
+  Counts received_counts{};  // By the index of the receiver's source port.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{nonce}, Fixed64{peer_nonce}, round, port_index);
+    for (uint8_t& count : received_counts) codec(count);
+    codec.Require(port_index < kSourcePortCount);
   }
 };
 

@@ -85,6 +85,7 @@ std::vector<std::byte> EncodeReleasedSample(bool is_060, int trailing_field_coun
   if constexpr (std::is_same_v<Message, PongFrame>) {
     frame.has_failed_disk &= is_060;
     frame.has_other_address &= is_060;
+    frame.is_from_other_port = false;
   }
   if constexpr (std::is_same_v<Message, StatusFrame>) frame.is_deadline_lost &= is_060;
   if constexpr (std::is_same_v<Message, WitnessStateFrame>) {

@@ -68,6 +68,7 @@ class AdoptedAddressTest : public testing::Test, public Environment {
   PingFrame configured_ping_;
   int adoption_count_ = 0;
   int restoration_count_ = 0;
+  int port_probe_count_ = 0;
   int configured_datagram_count_ = 0;
 
  private:
@@ -75,6 +76,7 @@ class AdoptedAddressTest : public testing::Test, public Environment {
   void CommitDatagram(const DatagramHeader& header, size_t size) override {
     configured_datagram_count_ += header.to_configured_address;
     DecodeFrames(std::span(buffer_).first(size), [&]<typename Message>(const Message& frame) {
+      port_probe_count_ += std::is_same_v<Message, PortProbeFrame>;
       if constexpr (std::is_same_v<Message, PingFrame>) {
         if (header.to_configured_address) configured_ping_ = frame;
       }
@@ -101,6 +103,30 @@ TEST_F(AdoptedAddressTest, ConfiguredAddressIsTriedAfterUnansweredPings) {
   for (int count = 0; count < 2; ++count) HandlePong(pong);
   EXPECT_EQ(adoption_count_, 2);
   EXPECT_EQ(restoration_count_, 0);
+}
+
+TEST_F(AdoptedAddressTest, OtherSourcePortIsNotAdopted) {
+  PongFrame pong = MakePong();
+  pong.is_from_other_port = true;
+  HandlePong(pong);
+  EXPECT_EQ(peers_.GetBootId(1), 7);
+  EXPECT_EQ(adoption_count_, 0);
+}
+
+TEST_F(AdoptedAddressTest, PingFromAnotherPortDoesNotShowANat) {
+  HandlePong(MakePong());
+  transmitter_.SetSourcePort(1, 3);
+  PongFrame pong = MakePong();
+  transmitter_.SetSourcePort(1, 0);
+  pong.has_other_address = true;
+  HandlePong(pong);
+  EXPECT_FALSE(peers_.HasAdoptedOwnAddress(1));
+}
+
+TEST_F(AdoptedAddressTest, PeerWithoutTheCapabilityGetsNoPortProbes) {
+  HandlePong(MakePong());
+  for (int count = 0; count < 200; ++count) MakePong();
+  EXPECT_EQ(port_probe_count_, 0);
 }
 
 TEST_F(AdoptedAddressTest, ResponseToTheConfiguredAddressRestoresIt) {

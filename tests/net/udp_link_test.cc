@@ -1,5 +1,7 @@
 #include <netinet/udp.h>
 
+#include <map>
+#include <set>
 #include <thread>
 
 #include "net/test_host.h"
@@ -268,6 +270,35 @@ TEST_F(UdpLinkTest, FullSendSocketIsReplacedOnTheSamePort) {
     other.SendSequence(0, 1);
     EXPECT_EQ(sender.TakeSequences(1), MakeSequence(1));
   }
+}
+
+TEST_F(UdpLinkTest, EachPortIndexKeepsItsOwnSourcePort) {
+  std::map<uint32_t, std::set<uint16_t>> ports_by_index;
+  receiver.on_datagram = [&](const ReceivedDatagram& datagram) {
+    ports_by_index[receiver.sequences.back()].insert(datagram.source.GetPort());
+  };
+  for (int round = 0; round < 2; ++round) {
+    for (uint8_t index = 0; index < kSourcePortCount; ++index)
+      sender.Commit({.peer = 1, .port_index = index}, index);
+    sender.link->Flush(Clock::now());
+    EXPECT_EQ(receiver.TakeSequences(kSourcePortCount), MakeSequence(kSourcePortCount));
+    calls.full_descriptor = calls.last_descriptor;
+  }
+  EXPECT_THAT(ports_by_index[0], ElementsAre(sender.link->GetBoundAddress().GetPort()));
+  std::set<uint16_t> all_ports;
+  for (const auto& [index, ports] : ports_by_index) {
+    EXPECT_THAT(ports, SizeIs(1));
+    all_ports.insert(*ports.begin());
+  }
+  EXPECT_THAT(all_ports, SizeIs(kSourcePortCount));
+}
+
+TEST_F(UdpLinkTest, HeaderCanForbidSegmentation) {
+  for (uint32_t sequence = 0; sequence < 10; ++sequence)
+    sender.Commit({.peer = 1, .may_be_segmented = false}, sequence);
+  sender.link->Flush(Clock::now());
+  EXPECT_EQ(receiver.TakeSequences(10), MakeSequence(10));
+  EXPECT_EQ(calls.segmented_count, 0);
 }
 
 TEST_F(UdpLinkTest, IcmpErrorsOfAClosedPortCostOtherPeersNothing) {

@@ -21,15 +21,31 @@ PathMtuProber::PathMtuProber(NodeServices& services, Transmitter& transmitter,
       transmitter_(transmitter),
       make_ping_(std::move(make_ping)),
       fallback_mtus_{1500 - services.options.extra_ip_header_bytes,
-                     1280 - services.options.extra_ip_header_bytes, 576} {}
+                     1280 - services.options.extra_ip_header_bytes, 576},
+      segmented_nonce_(~services.options.boot_id),
+      segmentation_timer_(services.timers, [this] { RecheckSegmentation(); }) {}
 
-void PathMtuProber::HandlePong(HostId peer, const PongFrame& frame) {
+void PathMtuProber::HandlePong(HostId peer, const PongFrame& frame, bool is_fresh) {
+  if (frame.nonce == segmented_nonce_) {
+    if (const auto found = mtu_probes_.find(peer); found != mtu_probes_.end())
+      found->second.has_segmented_passed = true;
+    if (peer != segmentation_peer_ || transmitter_.UsesSegmentation()) return;
+    services_.environment.LogWarning(
+        fmt::format("segmented sends reach host {} again; using segmentation offload", peer));
+    transmitter_.SetSegmentation(true);
+    return segmentation_timer_.Stop();
+  }
+  if (!is_fresh) return;
   if (const auto found = mtu_probes_.find(peer); found != mtu_probes_.end()) {
-    found->second.has_passed |= frame.was_padded;
-    // A late Pong shows congestion, or belongs to a Ping that had no padded companion.
     MtuProbe& probe = found->second;
+    probe.has_passed |= frame.was_padded;
+    // A late Pong shows congestion, or belongs to a Ping that had no padded companion.
     if (frame.ping_time == probe.round_time && !std::exchange(probe.is_round_answered, true)) {
       probe.small_pong_count += probe.is_round_padded;
+    }
+    if (frame.was_padded && frame.ping_time >= probe.segmented_time) {
+      ++probe.single_pong_count;
+      probe.is_round_answered = true;
     }
   }
   if (const auto found = mtu_rechecks_.find(peer); found != mtu_rechecks_.end() &&
@@ -55,12 +71,16 @@ void PathMtuProber::SendMtuProbe(HostId peer) {
     return;
   }
   const uint32_t mtu = transmitter_.GetPathMtu(peer);
-  if (probe.has_passed || probe.round_count == kMaxMtuProbeRounds || mtu <= fallback_mtus_.back()) {
+  if (probe.single_pong_count >= kSmallPongsBeforeReduction && !probe.has_segmented_passed)
+    DisableSegmentation(peer);
+  const bool is_size_settled = probe.has_passed || mtu <= fallback_mtus_.back();
+  if ((is_size_settled && (probe.has_segmented_passed || !transmitter_.UsesSegmentation())) ||
+      probe.round_count == kMaxMtuProbeRounds) {
     probe.round_count = kMaxMtuProbeRounds + 1;
     probe.timer.Set(services_.now + (probe.has_passed ? 1s : 0s));
     return;
   }
-  if (probe.small_pong_count >= kSmallPongsBeforeReduction) {
+  if (!is_size_settled && probe.small_pong_count >= kSmallPongsBeforeReduction) {
     const uint32_t reduced = *std::ranges::find_if(fallback_mtus_, [&](auto x) { return x < mtu; });
     SetPathMtu(peer, reduced);
     services_.environment.LogWarning(
@@ -77,17 +97,50 @@ void PathMtuProber::SendMtuProbe(HostId peer) {
   // one is sent only if the last small Ping came back in time.
   probe.is_round_padded = std::exchange(probe.is_round_answered, false);
   if (!probe.is_round_padded) return transmitter_.SendAlone(peer, ping);
+  if (is_size_settled) {
+    probe.segmented_time = std::min(probe.segmented_time, services_.now);
+    SendSegmentedPings(peer);
+  }
   SendPaddedPing(peer, ping, mtu);
-  transmitter_.SendAlone(peer, ping);
+  if (!is_size_settled) transmitter_.SendAlone(peer, ping);
 }
 
-void PathMtuProber::SendPaddedPing(HostId peer, const PingFrame& ping, uint32_t mtu) {
+void PathMtuProber::SendPaddedPing(HostId peer, const PingFrame& ping, uint32_t mtu,
+                                   bool may_be_segmented) {
   std::vector<std::byte> padding(mtu - kIpUdpBytes - kEnvelopeBytes);
   const size_t header_size =
       transmitter_.EncodeFrame(PingFrame{ping.nonce, ping.sent_time, padding}).size() -
       padding.size();
   padding.resize(padding.size() - header_size);
-  transmitter_.SendAlone(peer, PingFrame{ping.nonce, ping.sent_time, padding});
+  DatagramHeader header = transmitter_.MakeHeader(peer);
+  header.may_be_segmented = may_be_segmented;
+  transmitter_.SendProbe(header, PingFrame{ping.nonce, ping.sent_time, padding});
+}
+
+// A faulty device may deliver the first segment of a send, so only the second one counts.
+void PathMtuProber::SendSegmentedPings(HostId peer) {
+  for (const uint64_t nonce : {segmented_nonce_ + 1, segmented_nonce_}) {
+    SendPaddedPing(peer, {.nonce = nonce, .sent_time = services_.now},
+                   transmitter_.GetPathMtu(peer), /*may_be_segmented=*/true);
+  }
+}
+
+void PathMtuProber::DisableSegmentation(HostId peer) {
+  if (!transmitter_.UsesSegmentation()) return;
+  transmitter_.SetSegmentation(false);
+  services_.environment.LogWarning(fmt::format(
+      "single datagrams reach host {} and segmented sends do not; not using segmentation offload",
+      peer));
+  segmentation_peer_ = peer;
+  segmentation_recheck_count_ = 0;
+  segmentation_timer_.Set(services_.now + services_.AddJitter(kFirstMtuRecheckInterval));
+}
+
+void PathMtuProber::RecheckSegmentation() {
+  SendSegmentedPings(segmentation_peer_);
+  if (++segmentation_recheck_count_ == kMaxMtuRecheckCount) return;
+  segmentation_timer_.Set(services_.now + services_.AddJitter(kFirstMtuRecheckInterval *
+                                                              (1 << segmentation_recheck_count_)));
 }
 
 void PathMtuProber::SetPathMtu(HostId peer, uint32_t mtu) {

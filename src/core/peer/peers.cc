@@ -24,6 +24,7 @@ Peers::Peers(NodeServices& services, Transmitter& transmitter, IncarnationCallba
       on_incarnation_(std::move(on_incarnation)),
       retry_limiter_(services, transmitter, *this),
       path_mtu_prober_(services, transmitter, [this](HostId peer) { return MakePing(peer); }),
+      port_selector_(services, transmitter, *this),
       handshake_pacer_(services, *this) {
   if (!services.options.get_verified_boot_id) StartHandshakes();
 }
@@ -68,11 +69,13 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
     HandleUnverifiedDatagram(origin, plaintext);
     return false;
   }
+  const auto skipped_count = static_cast<int64_t>(origin.sequence - entry.window.GetNextSequence());
   if (!entry.window.Accept(services_.now, origin.sequence)) {
     ++services_.metrics.replayed_datagrams;
     return false;
   }
   entry.last_datagram_time = services_.now;
+  if (skipped_count != 0) HandleSequenceGap(origin.peer, skipped_count);
   if (entry.has_failed_disk) {
     ProbePeer(origin.peer, kDiskNoticeInterval);  // The Pong shows a recovery.
   } else {
@@ -88,6 +91,27 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
   return true;
 }
 
+void Peers::HandleSequenceGap(HostId peer, int64_t skipped_count) {
+  // The envelope's counter jumps to the next epoch when a key is used up.
+  constexpr int64_t kMaxSkippedCount = 1 << 16;
+  if (skipped_count > kMaxSkippedCount || port_selector_.IsTesting(peer)) return;
+  missing_count_ += std::max<int64_t>(skipped_count, -1);
+  if (skipped_count > 0 &&
+      GetPeer(peer).window.HasFrequentGaps(services_.now, port_selector_.GetLastProbeTime(peer))) {
+    port_selector_.NoteLosses(peer);
+  }
+}
+
+// A peer that has left its own port does not receive at the source.
+template <typename Message>
+void Peers::RespondToUnverified(HostId peer, const Message& frame) {
+  transmitter_.SendAlone(peer, frame, /*to_source_address=*/true);
+  if (port_selector_.GetLastProbeTime(peer) != Time::min() &&
+      !services_.environment.IsFromConfiguredAddress(peer)) {
+    transmitter_.SendAlone(peer, frame);
+  }
+}
+
 void Peers::HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plaintext) {
   bool has_other_frames = false;
   const bool is_valid = DecodeFrames(plaintext, [&]<typename Message>(const Message& frame) {
@@ -95,6 +119,8 @@ void Peers::HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plainte
       HandlePing(origin, frame);
     } else if constexpr (std::is_same_v<Message, PongFrame>) {
       HandlePong(origin, frame);
+    } else if constexpr (std::is_same_v<Message, PortProbeFrame>) {
+      HandlePortProbe(origin.peer, frame);
     } else {
       has_other_frames = true;
     }
@@ -107,7 +133,7 @@ void Peers::HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plainte
     entry.window.Accept(services_.now, origin.sequence);
   } else if (services_.now >= entry.last_probe_time + kChallengeInterval) {
     entry.last_probe_time = services_.now;
-    transmitter_.SendAlone(origin.peer, MakePing(origin.peer), /*to_source_address=*/true);
+    RespondToUnverified(origin.peer, MakePing(origin.peer));
   }
 }
 
@@ -153,12 +179,17 @@ PingFrame Peers::MakeChallenge(HostId peer) {
   Peer& entry = GetPeer(peer);
   if (entry.nonce == 0) entry.nonce = services_.random();
   const PingFrame ping{.nonce = entry.nonce, .sent_time = services_.now};
+  if (entry.unanswered_ping_count == 0) entry.unanswered_ping_time = services_.now;
+  port_selector_.NoteUnansweredPing(peer, entry.unanswered_ping_time);
+  if (transmitter_.UseSourcePort(peer) != 0) entry.other_port_ping_time = services_.now;
   if (entry.unanswered_ping_count < kPingsBeforeAddressRefresh) {
     ++entry.unanswered_ping_count;
   } else if (services_.environment.RefreshAddress(peer)) {
     if (!entry.address_probe_time) entry.address_probe_time = services_.now;
     // The source address of a Pong does not show which address the Ping has reached.
-    transmitter_.SendToConfiguredAddress(peer, {.nonce = ~ping.nonce, .sent_time = ping.sent_time});
+    DatagramHeader header = transmitter_.MakeHeader(peer);
+    header.to_configured_address = true;
+    transmitter_.SendProbe(header, PingFrame{.nonce = ~ping.nonce, .sent_time = ping.sent_time});
   }
   return ping;
 }
@@ -266,7 +297,8 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
     entry.last_probe_time = services_.now;
     pong.ping = MakePing(origin.peer);
   }
-  if (!is_verified) return transmitter_.SendAlone(origin.peer, pong, /*to_source_address=*/true);
+  pong.is_from_other_port = transmitter_.UseSourcePort(origin.peer) != 0;
+  if (!is_verified) return RespondToUnverified(origin.peer, pong);
   entry.clock.AddSample(services_.now, frame.sent_time);
   transmitter_.PostProbe(origin.peer, pong);
 }
@@ -282,8 +314,11 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (is_new_incarnation) AdoptIncarnation(origin, frame);
   if (is_fresh && entry.address_probe_time && frame.ping_time >= *entry.address_probe_time) {
     entry.address_probe_time.reset();
-    answers_configured_address ? services_.environment.RestoreConfiguredAddress(origin.peer)
-                               : services_.environment.AdoptSourceAddress(origin.peer);
+    if (answers_configured_address) {
+      services_.environment.RestoreConfiguredAddress(origin.peer);
+    } else if (!frame.is_from_other_port) {
+      services_.environment.AdoptSourceAddress(origin.peer);
+    }
   }
   entry.state =
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
@@ -294,7 +329,10 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   entry.clock.AddSample(services_.now, frame.sent_time);
   if (is_fresh) {
     entry.last_pong_time = services_.now;
-    if (!std::exchange(entry.has_other_address, frame.has_other_address) && frame.has_other_address)
+    port_selector_.NotePong(origin.peer);
+    // A Ping from another source port says nothing about this host's address.
+    if (frame.ping_time > entry.other_port_ping_time &&
+        !std::exchange(entry.has_other_address, frame.has_other_address) && frame.has_other_address)
       StartHandshakes();
     entry.clock.AddRoundTrip(frame.ping_time + Scale(frame.hold_time, 1 - kClockRateTolerance),
                              services_.now, frame.sent_time);
@@ -302,9 +340,8 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (frame.is_host_duplicated) ReportDuplicateHost(services_.options.host);
   if (frame.ping) HandlePing(origin, *frame.ping);
   if (is_new_incarnation) on_incarnation_(origin.peer, has_restarted);
-  if (!is_fresh) return;
-  path_mtu_prober_.HandlePong(origin.peer, frame);
-  retry_limiter_.HandlePong(origin.peer, frame.ping_time);
+  path_mtu_prober_.HandlePong(origin.peer, frame, is_fresh);
+  if (is_fresh) retry_limiter_.HandlePong(origin.peer, frame.ping_time);
 }
 
 void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& frame) {
@@ -329,7 +366,8 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   entry.clock = {};
   // A new nonce keeps this Pong, and any from an earlier incarnation, from counting again.
   entry.nonce = 0;
-  services_.environment.AdoptSourceAddress(origin.peer);
+  if (!frame.is_from_other_port) services_.environment.AdoptSourceAddress(origin.peer);
+  if (!HasCapability(origin.peer, Capability::kSourcePorts)) port_selector_.Reset(origin.peer);
   const Duration rtt = services_.now - frame.ping_time;
   const Duration max_rtt = std::max(kMaxHandshakeRtt, 2 * services_.options.initial_rtt);
   if (rtt >= Duration::zero() && rtt <= max_rtt) transmitter_.GetRtt().AddSample(rtt);

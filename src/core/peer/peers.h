@@ -15,6 +15,7 @@
 #include "core/peer/peer_clock.h"
 #include "core/peer/replay_window.h"
 #include "core/peer/retry_limiter.h"
+#include "core/peer/source_port_selector.h"
 
 namespace coflow {
 
@@ -39,6 +40,9 @@ class Peers final : private HandshakePacer::Delegate {
   std::optional<HeldDatagram> TakeAcceptedDatagram();
   void HandlePing(const DatagramOrigin& origin, const PingFrame& frame);
   void HandlePong(const DatagramOrigin& origin, const PongFrame& frame);
+  void HandlePortProbe(HostId peer, const PortProbeFrame& frame) {
+    port_selector_.HandleProbe(peer, frame);
+  }
   // Returns false if the frame is a repetition.
   bool HandleShutdown(HostId peer);
 
@@ -46,7 +50,8 @@ class Peers final : private HandshakePacer::Delegate {
   void AnnounceShutdown();
   // Tells every peer that does not know this incarnation about it.
   void StartHandshakes() { handshake_pacer_.Start(); }
-  // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause.
+  // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause, or
+  // segmentation offload.
   void CheckPathMtu(HostId peer);
   // Sends a Ping, unless one was sent within `interval`. GetLastHeardTime then shows the response.
   void ProbePeer(HostId peer, Duration interval);
@@ -74,6 +79,11 @@ class Peers final : private HandshakePacer::Delegate {
     if (found != peers_.end() && found->second.continuity_id) return *found->second.continuity_id;
     const auto& get_verified_directory_id = services_.options.get_verified_directory_id;
     return get_verified_directory_id ? get_verified_directory_id(peer) : 0;
+  }
+  // Whether `peer` knows this host by another address than its cluster file has, as behind a NAT.
+  [[nodiscard]] bool HasAdoptedOwnAddress(HostId peer) const {
+    const auto found = peers_.find(peer);
+    return found != peers_.end() && found->second.has_other_address;
   }
   // True if a later incarnation of `peer` has replaced `boot_id`. Only the last one is remembered.
   [[nodiscard]] bool IsReplaced(HostId peer, BootId boot_id) const {
@@ -121,6 +131,9 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] Time GetLastPongTime(HostId peer) { return GetPeer(peer).last_pong_time; }
   // Whether `peer` has sent a datagram after `time`, or after a recent Ping of ProbePeer.
   [[nodiscard]] bool IsResponsive(HostId peer, Time time);
+  // The datagrams of all peers that later ones have passed, and that have not arrived since. They
+  // are lost or wait in a lower queue, however slow their senders are.
+  [[nodiscard]] int64_t GetMissingCount() const { return missing_count_; }
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
   // Up to `count` other hosts in an order given by `seed`; reachable ones first.
@@ -149,9 +162,11 @@ class Peers final : private HandshakePacer::Delegate {
     Time last_probe_time = Time::min();
     Time silence_start_time;  // Of the first Ping since a datagram arrived.
     Time last_ping_time;
-    Time last_pong_time;                     // Of a response to this host's Ping.
-    Time handshake_end_time = Time::min();   // See HasRecentlyRestarted.
-    std::optional<Time> address_probe_time;  // Of the first unanswered Ping to both addresses.
+    Time unanswered_ping_time;                // Of the first Ping since a Pong arrived.
+    Time other_port_ping_time = Time::min();  // Of the last Ping from another source port.
+    Time last_pong_time;                      // Of a response to this host's Ping.
+    Time handshake_end_time = Time::min();    // See HasRecentlyRestarted.
+    std::optional<Time> address_probe_time;   // Of the first unanswered Ping to both addresses.
     Time last_disk_notice_time = Time::min();
     Time confirmation_time = Time::min();  // Of the last RequestConfirmation.
     uint8_t unanswered_ping_count = 0;
@@ -168,6 +183,11 @@ class Peers final : private HandshakePacer::Delegate {
   // As MakePing, but CountUnreachablePeers ignores it. If an adopted address has stopped
   // responding, it sends a copy to the configured one.
   PingFrame MakeChallenge(HostId peer);
+  // A datagram has skipped `skipped_count` sequence numbers, or is late if that is negative.
+  void HandleSequenceGap(HostId peer, int64_t skipped_count);
+  // Sends a frame of the handshake to the source of the datagram being handled.
+  template <typename Message>
+  void RespondToUnverified(HostId peer, const Message& frame);
   void HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plaintext);
   void HoldDatagram(const DatagramOrigin& origin, Bytes plaintext);
   void AcceptHeldDatagrams(HostId peer);
@@ -185,7 +205,9 @@ class Peers final : private HandshakePacer::Delegate {
   absl::flat_hash_map<HostId, Time> duplicate_report_times_;
   RetryLimiter retry_limiter_;
   PathMtuProber path_mtu_prober_;
+  SourcePortSelector port_selector_;
   HandshakePacer handshake_pacer_;
+  int64_t missing_count_ = 0;
   bool has_failed_disk_ = false;
   uint64_t continuity_id_ = 0;
   Time last_handshake_end_time_ = Time::min();  // Of all peers.

@@ -21,6 +21,21 @@ bool ReplayWindow::AcceptWithGaps(Time now, uint64_t sequence) {
   return true;
 }
 
+bool ReplayWindow::HasFrequentGaps(Time now, Time start_time) const {
+  constexpr int64_t kMinGapCount = 3;
+  constexpr uint64_t kMaxDatagramsPerGap = 32;
+  // A younger gap may belong to a datagram in a lower queue.
+  constexpr Duration kMinGapAge = std::chrono::milliseconds(10);
+  if (!gaps_) return false;
+  const auto find_first_after = [&](Time time) {
+    return std::ranges::upper_bound(*gaps_, time + kGapLifetime, {}, &Gap::expiry);
+  };
+  const auto first = find_first_after(std::max(start_time, now - kGapLifetime));
+  const auto end = find_first_after(now - kMinGapAge);
+  return end - first >= kMinGapCount &&
+         std::prev(end)->end - first->begin <= kMaxDatagramsPerGap * (end - first);
+}
+
 bool ReplayWindow::RemoveFromGap(Time now, uint64_t sequence) {
   const auto gap = std::ranges::upper_bound(*gaps_, sequence, {}, &Gap::end);
   if (gap == gaps_->end() || sequence < gap->begin || gap->expiry <= now) return false;

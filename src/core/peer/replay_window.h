@@ -25,6 +25,10 @@ class ReplayWindow {
     ++next_sequence_;
     return true;
   }
+  [[nodiscard]] uint64_t GetNextSequence() const { return next_sequence_; }
+  // Whether many of the gaps that opened after `start_time` have stayed open. A burst of losses is
+  // one gap, so a full buffer seldom causes that.
+  [[nodiscard]] bool HasFrequentGaps(Time now, Time start_time) const;
 
  private:
   struct Gap {

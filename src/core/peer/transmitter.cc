@@ -5,8 +5,11 @@
 namespace coflow {
 namespace {
 
-// A reduced path MTU is tried again after this time.
+// A reduced path MTU, or segmentation offload, is tried again after this time.
 constexpr Duration kPathMtuLifetime = 10min;
+// A stateful firewall may pass responses only while this host has recently sent from its own port.
+// Linux forgets that after 30 s.
+constexpr Duration kSourcePortIdleTimeout = 20s;
 constexpr uint64_t kMinBurstDatagrams = 4;
 constexpr Duration kMaxBurstTime = 2ms;
 constexpr size_t kDataFixedBytes = 11;    // Type, size, priority and key.
@@ -34,6 +37,33 @@ uint32_t Transmitter::GetPathMtu(HostId peer) const {
 
 void Transmitter::SetPathMtu(HostId peer, uint32_t mtu) {
   path_mtus_[peer] = {mtu, services_.now + kPathMtuLifetime};
+}
+
+uint8_t Transmitter::UseSourcePort(HostId peer) {
+  if (source_ports_.empty()) return 0;
+  const auto found = source_ports_.find(peer);
+  if (found == source_ports_.end()) return 0;
+  if (services_.now >= found->second.expiry) {
+    source_ports_.erase(found);
+    return 0;
+  }
+  found->second.expiry = services_.now + kSourcePortIdleTimeout;
+  return found->second.index;
+}
+
+void Transmitter::SetSourcePort(HostId peer, uint8_t index) {
+  if (index == UseSourcePort(peer)) return;
+  // A posted Pong states the port that it leaves from.
+  FlushOutbox(peer, kControlQueue);
+  if (index == 0) {
+    source_ports_.erase(peer);
+  } else {
+    source_ports_[peer] = {index, services_.now + kSourcePortIdleTimeout};
+  }
+}
+
+void Transmitter::SetSegmentation(bool is_enabled) {
+  segmentation_time_ = is_enabled ? Time::min() : services_.now + kPathMtuLifetime;
 }
 
 size_t Transmitter::GetMaxPlaintextSize(HostId peer) const {
@@ -64,7 +94,7 @@ void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
     outbox->is_due = false;
   }
   if (outbox->frames.size() + frame.size() > GetMaxControlSize(peer)) {
-    SendControl({.peer = peer, .queue = kControlQueue}, outbox->frames);
+    SendControl(MakeHeader(peer), outbox->frames);
     outbox->frames.clear();
   }
   outbox->frames.insert(outbox->frames.end(), frame.begin(), frame.end());
@@ -98,7 +128,7 @@ void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
     const Bytes outliers = encode_outliers_(peer, GetMaxControlSize(peer) - outbox.frames.size());
     outbox.frames.insert(outbox.frames.begin(), outliers.begin(), outliers.end());
   }
-  SendControl({.peer = peer, .queue = queue}, outbox.frames);
+  SendControl(MakeHeader(peer, queue), outbox.frames);
   outbox.frames.clear();
   outbox.timer.Stop();
   free_outboxes_.push_back(std::move(entry.mapped()));
@@ -146,8 +176,9 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
   std::byte* output = Reserve(peer).data();
   for (const Bytes part : {outliers, piggyback, posted, frame, payload})
     output = CopyBytes(part, output);
-  Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()},
-         outliers.size() + used_size);
+  DatagramHeader header = MakeHeader(peer, queue);
+  header.has_payload = !payload.empty();
+  Commit(header, outliers.size() + used_size);
   if (posted.empty()) return;
   found->second->frames.clear();
   FlushOutbox(peer, queue);
@@ -168,8 +199,8 @@ void Transmitter::Commit(const DatagramHeader& header, size_t size) {
   link_idle_time_ =
       std::max(link_idle_time_, services_.now) + GetPacingTime(size + kDatagramOverheadBytes);
   if (header.queue >= kQueryQueue) {
-    query_idle_time_ = std::max(query_idle_time_, services_.now) +
-                       services_.GetWireTime(size + kDatagramOverheadBytes);
+    query_idle_time_ =
+        std::max(query_idle_time_, services_.now) + GetPacingTime(size + kDatagramOverheadBytes);
   }
   sent_bytes_ += size + kDatagramOverheadBytes;
   ++(header.has_payload ? services_.metrics.data_datagrams_sent

@@ -33,14 +33,21 @@ class Transmitter {
   }
   template <typename Message>
   void SendAlone(HostId peer, const Message& frame, bool to_source_address = false) {
-    if (IsOverloaded()) return;
-    SendControl({.peer = peer, .queue = kControlQueue, .to_source_address = to_source_address},
-                EncodeFrame(frame));
+    DatagramHeader header = MakeHeader(peer);
+    header.to_source_address = to_source_address;
+    SendProbe(header, frame);
   }
-  void SendToConfiguredAddress(HostId peer, const PingFrame& frame) {
-    if (IsOverloaded()) return;
-    SendControl({.peer = peer, .queue = kControlQueue, .to_configured_address = true},
-                EncodeFrame(frame));
+  // The same for a probe of the route in `header`, which need not be the current one.
+  template <typename Message>
+  void SendProbe(const DatagramHeader& header, const Message& frame) {
+    if (!IsOverloaded()) SendControl(header, EncodeFrame(frame));
+  }
+  // The header of a datagram on the current route to `peer`.
+  DatagramHeader MakeHeader(HostId peer, uint8_t queue = kControlQueue) {
+    return {.peer = peer,
+            .queue = queue,
+            .port_index = UseSourcePort(peer),
+            .may_be_segmented = UsesSegmentation()};
   }
 
   // Sends an Offer or Data `frame` now, followed by `payload`. Posted frames go first.
@@ -96,6 +103,12 @@ class Transmitter {
   [[nodiscard]] size_t GetDueSize(HostId peer) const;
   [[nodiscard]] uint32_t GetPathMtu(HostId peer) const;
   void SetPathMtu(HostId peer, uint32_t mtu);
+  // The index of the source port for `peer`. A port that is not used for a while reverts to 0.
+  uint8_t UseSourcePort(HostId peer);
+  void SetSourcePort(HostId peer, uint8_t index);
+  // Segmentation offload belongs to the network device, so this applies to all peers.
+  void SetSegmentation(bool is_enabled);
+  [[nodiscard]] bool UsesSegmentation() const { return services_.now >= segmentation_time_; }
 
  private:
   struct Outbox {
@@ -109,6 +122,10 @@ class Transmitter {
   };
   struct PathMtu {
     uint32_t mtu;
+    Time expiry;
+  };
+  struct SourcePort {
+    uint8_t index;
     Time expiry;
   };
 
@@ -130,6 +147,8 @@ class Transmitter {
   std::vector<HostId> due_peers_;
   std::deque<HostId> lazy_peers_;
   absl::flat_hash_map<HostId, PathMtu> path_mtus_;
+  absl::flat_hash_map<HostId, SourcePort> source_ports_;  // Those that are not 0.
+  Time segmentation_time_ = Time::min();  // Segmentation offload is not used before it.
   std::vector<std::byte> piggyback_frames_;
   std::function<void()> refresh_piggyback_frames_ = [] {};
   FrameSource encode_outliers_ = [](HostId /*peer*/, size_t /*room*/) { return Bytes(); };

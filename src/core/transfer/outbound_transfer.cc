@@ -107,6 +107,18 @@ void OutboundTransfer::Announce(const InitialGrant& grant) {
   delay_timer_.Set(services.now + grant.delay);
 }
 
+// The same bytes are lost twice, or over a third of all bytes are, for a while.
+bool OutboundTransfer::NoteGrantedRange(Range range) {
+  const uint64_t size = range.end - range.begin;
+  if (range.begin >= sent_size_) {
+    excess_resend_size_ -= std::min(excess_resend_size_, size / 2);
+    return false;
+  }
+  excess_resend_size_ = std::min(excess_resend_size_ + size, kBurstBytes);
+  return std::exchange(last_resend_offset_, range.begin) == range.begin ||
+         excess_resend_size_ == kBurstBytes;
+}
+
 void OutboundTransfer::HandleGrant(const GrantFrame& frame, Time expiry) {
   group_.MergeStatus(frame.status);
   group_.ports_.NotePeerPath(receiver_, frame.path_mbps);
@@ -117,8 +129,7 @@ void OutboundTransfer::HandleGrant(const GrantFrame& frame, Time expiry) {
     GetTransmitter().SendWithPayload(
         receiver_, kControlQueue,
         DataFrame{group_.GetKey(), flow_id_, range.end, group_.GetTerms().status}, {});
-  } else if (range.begin < sent_size_ &&
-             std::exchange(last_resend_offset_, range.begin) == range.begin) {
+  } else if (NoteGrantedRange(range)) {
     group_.ports_.GetPeers().CheckPathMtu(receiver_);
   }
   pending_.Add(range);

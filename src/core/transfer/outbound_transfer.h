@@ -78,6 +78,8 @@ class OutboundTransfer {
   void Enqueue(bool keeps_position);
   // Takes the flow's turn.
   void Send();
+  // Returns true if so much is lost that the size of the datagrams may be the cause.
+  bool NoteGrantedRange(Range range);
   void SendAnnouncement();
   void SendData();
   // The bytes are valid until the next call. Returns nothing if the transfer now awaits its source,
@@ -101,6 +103,7 @@ class OutboundTransfer {
   uint64_t sent_size_ = 0;
   std::optional<PortWork> counted_work_;  // In the group's remaining work; absent once finished.
   std::optional<uint64_t> last_resend_offset_;
+  uint64_t excess_resend_size_ = 0;  // Recently granted again, less half of the new bytes.
   OutboundGroup::TransferQueue::key_type queue_key_;
   Timer delay_timer_;
 };

@@ -1,0 +1,205 @@
+#include "core/peer/source_port_selector.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "core/peer/peers.h"
+
+namespace coflow {
+namespace {
+
+// A Ping that is unanswered for this many retransmission timeouts starts a search.
+constexpr int kTimeoutsBeforeSearch = 4;
+// A port is left once the candidates have delivered this many more probes than it has.
+constexpr int kMinProbeDeficit = 3;
+// A test ends after the first count unless it has met losses, and otherwise after the second.
+constexpr uint8_t kMinTestRoundCount = 16;
+constexpr uint8_t kMaxTestRoundCount = 64;
+// After this many unanswered rounds a test ends, and the host returns to its own port: the peer may
+// have restarted, and can learn this host's address only from that port.
+constexpr int kMaxUnansweredRoundCount = 5;
+// Random losses start tests too. So the interval between a host's tests doubles, within this range,
+// with each one after which the peer keeps its port.
+constexpr Duration kMinTestInterval = 250ms;
+constexpr Duration kMaxTestInterval = 4s;
+
+}  // namespace
+
+Duration SourcePortSelector::GetRoundInterval() const {
+  return transmitter_.GetRtt().GetRetransmissionTimeout() / 2;
+}
+
+Duration SourcePortSelector::GetSearchDelay() const {
+  return kTimeoutsBeforeSearch * transmitter_.GetRtt().GetRetransmissionTimeout();
+}
+
+void SourcePortSelector::NoteUnansweredPing(HostId peer, Time ping_time) {
+  const Duration silence_time = services_.now - ping_time;
+  if (silence_time < GetSearchDelay() ||
+      (peers_.GetBootId(peer) != 0 && !peers_.HasCapability(peer, Capability::kSourcePorts))) {
+    return;
+  }
+  Test& test = GetTest(peer);
+  if (test.timer.IsSet() || services_.now < test.next_search_time) return;
+  test.next_search_time = services_.now + std::min(silence_time, kMaxTestInterval);
+  if (test.symptom != Symptom::kSilence) StartTest(test, Symptom::kSilence);
+  RunSearchRound(peer, test);
+}
+
+// The first rounds follow each other, and each later one needs a Ping.
+void SourcePortSelector::RunSearchRound(HostId peer, Test& test) {
+  if (test.unanswered_count == kMaxUnansweredRoundCount) {
+    transmitter_.SetSourcePort(peer, 0);
+  } else if (++test.unanswered_count < kMaxUnansweredRoundCount && peers_.GetBootId(peer) != 0) {
+    test.timer.Set(services_.now + GetSearchDelay() * (1 << (test.unanswered_count - 1)));
+  }
+  test.round = test.round % kMinTestRoundCount + 1;
+  SendProbes(peer, test, test.round);
+}
+
+void SourcePortSelector::NotePong(HostId peer) {
+  const auto found = tests_.find(peer);
+  if (found == tests_.end()) return;
+  Test& test = found->second;
+  test.next_search_time = Time::min();
+  if (test.symptom == Symptom::kLosses) return;
+  test.symptom = Symptom::kNone;
+  test.timer.Stop();
+}
+
+void SourcePortSelector::NoteLosses(HostId peer) {
+  const Time now = services_.now;
+  if (now < loss_test_time_ + loss_test_interval_ ||
+      !peers_.HasCapability(peer, Capability::kSourcePorts)) {
+    return;
+  }
+  const bool is_repeated = now < loss_test_time_ + 2 * kMaxTestInterval;
+  loss_test_interval_ =
+      is_repeated ? std::clamp(2 * loss_test_interval_, kMinTestInterval, kMaxTestInterval)
+                  : kMinTestInterval;
+  loss_test_time_ = now;
+  Test& test = GetTest(peer);
+  StartTest(test, Symptom::kLosses);
+  test.timer.Set(now);
+}
+
+void SourcePortSelector::StartTest(Test& test, Symptom symptom) {
+  test.symptom = symptom;
+  test.nonce = services_.random();
+  test.round = 0;
+  test.best_candidate = 0;
+  test.is_best_next = true;
+  test.unanswered_count = 0;
+}
+
+void SourcePortSelector::RunRound(HostId peer) {
+  Test& test = tests_.at(peer);
+  if (test.symptom == Symptom::kSilence) return RunSearchRound(peer, test);
+  // The peer's current port sends in every round.
+  const int lost_count = test.round - std::ranges::max(test.received_counts);
+  const bool has_losses =
+      test.symptom == Symptom::kLosses && lost_count * kMinTestRoundCount >= test.round;
+  if (test.round >= (has_losses ? kMaxTestRoundCount : kMinTestRoundCount) ||
+      ++test.unanswered_count > kMaxUnansweredRoundCount) {
+    test.symptom = Symptom::kNone;
+    return;
+  }
+  test.timer.Set(services_.now + GetRoundInterval());
+  SendProbes(peer, test, ++test.round);
+}
+
+// Every second probe tests the best candidate so far, which at first is the host's own port. So a
+// single working port suffices.
+uint8_t SourcePortSelector::TakeCandidate(Test& test, uint8_t current_index) {
+  const bool is_best = std::exchange(test.is_best_next, !test.is_best_next);
+  if (is_best && test.best_candidate != current_index) return test.best_candidate;
+  do {
+    test.last_candidate = (test.last_candidate + 1) % kSourcePortCount;
+  } while (test.last_candidate == current_index);
+  return test.last_candidate;
+}
+
+void SourcePortSelector::SendProbes(HostId peer, Test& test, uint8_t round) {
+  DatagramHeader header = transmitter_.MakeHeader(peer);
+  PortProbeFrame frame{.nonce = test.nonce,
+                       .peer_nonce = test.peer_nonce,
+                       .round = round,
+                       .port_index = header.port_index,
+                       .received_counts = test.received_counts};
+  transmitter_.SendProbe(header, frame);
+  // A probe shows the capability of a peer whose handshake the failed path prevents.
+  const bool is_capable =
+      peers_.HasCapability(peer, Capability::kSourcePorts) || test.last_probe_time != Time::min();
+  if (!is_capable || peers_.HasAdoptedOwnAddress(peer)) return;
+  header.port_index = frame.port_index = TakeCandidate(test, frame.port_index);
+  transmitter_.SendProbe(header, frame);
+}
+
+void SourcePortSelector::HandleProbe(HostId peer, const PortProbeFrame& frame) {
+  const bool was_testing = IsTesting(peer);
+  Test& test = GetTest(peer);
+  test.last_probe_time = services_.now;
+  if (std::exchange(test.peer_nonce, frame.nonce) != frame.nonce) {
+    test.peer_round = 0;
+    test.received_counts = {};
+    if (frame.round > 0 && !was_testing) StartTest(test, Symptom::kNone);
+    // Once the peer has responded, a new nonce means that it has changed its port.
+    if (test.symptom == Symptom::kLosses && test.round > kMinProbeDeficit) {
+      loss_test_interval_ /= 2;
+      test.round = 0;
+    }
+  }
+  uint8_t& count = test.received_counts[frame.port_index];
+  if (count < UINT8_MAX) ++count;
+  if (test.nonce != 0 && frame.peer_nonce == test.nonce) {
+    ChoosePort(peer, test, frame.received_counts);
+    test.unanswered_count = 0;
+    // The peer runs, so a Pong must now follow unless a path has failed.
+    if (test.symptom == Symptom::kSilence) {
+      test.symptom = Symptom::kLostPings;
+      test.round = 0;
+      test.timer.Set(services_.now + GetRoundInterval());
+    }
+  }
+  if (frame.round > 0 && std::exchange(test.peer_round, frame.round) != frame.round)
+    SendProbes(peer, test, /*round=*/0);
+}
+
+// The candidates together have sent as many probes as the current port.
+void SourcePortSelector::ChoosePort(HostId peer, Test& test,
+                                    const PortProbeFrame::Counts& delivered_counts) {
+  const uint8_t current_index = transmitter_.UseSourcePort(peer);
+  PortProbeFrame::Counts counts = delivered_counts;
+  const int current_count = std::exchange(counts[current_index], 0);
+  const int candidate_count = std::accumulate(counts.begin(), counts.end(), 0);
+  test.best_candidate = std::ranges::max_element(counts) - counts.begin();
+  if (candidate_count < current_count + kMinProbeDeficit || peers_.HasAdoptedOwnAddress(peer))
+    return;
+  transmitter_.SetSourcePort(peer, test.best_candidate);
+  test.nonce = services_.random();
+  services_.environment.LogWarning(
+      fmt::format("the path to host {} delivered {} probes while other paths delivered {}; using "
+                  "another source port",
+                  peer, current_count, candidate_count));
+}
+
+void SourcePortSelector::Reset(HostId peer) {
+  tests_.erase(peer);
+  transmitter_.SetSourcePort(peer, 0);
+}
+
+Time SourcePortSelector::GetLastProbeTime(HostId peer) const {
+  const auto found = tests_.find(peer);
+  return found != tests_.end() ? found->second.last_probe_time : Time::min();
+}
+
+bool SourcePortSelector::IsTesting(HostId peer) const {
+  const auto found = tests_.find(peer);
+  return found != tests_.end() &&
+         (found->second.timer.IsSet() ||
+          services_.now <
+              found->second.last_probe_time + kMaxUnansweredRoundCount * GetRoundInterval());
+}
+
+}  // namespace coflow
