@@ -56,6 +56,7 @@ CASES = {
     "stored/large-bulk": Case("--workload large-bulk --hosts 128 --duration-s 6"),
     "aggregator/late-polls": Case(f"{AGGREGATOR} --set poll_interval_us=200"),
     "aggregator/late-polls-stored": Case(f"{AGGREGATOR} --set poll_interval_us=200 --api stored"),
+    "aggregator/very-late-polls": Case(f"{AGGREGATOR} --load 0.7 --set poll_interval_us=500"),
     "path/2x": make_wrong_rate_case(400),
     "path/50x": make_wrong_rate_case(10_000),
     "path/50x-stored": make_wrong_rate_case(10_000, "--api stored"),

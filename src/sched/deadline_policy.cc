@@ -79,10 +79,12 @@ bool CanFinishAlone(const PortJob& job, Time now) {
   return now + std::max(job.remaining_work, job.drain_work) <= job.deadline;
 }
 
-// The limit starts at 16 times the mean of the user's queries.
-bool IsTooLargeForUplink(const PortJob& job) {
+// The limit starts at 16 times the mean of the user's queries. It applies to the work that is due
+// within the longest timeout of a query, since a gather's deadline can be much later.
+bool IsTooLargeForUplink(const PortJob& job, Time now) {
   if (job.uplink_overload_level <= 0 || job.status != Status::kPending) return false;
-  const std::chrono::duration<double> work = job.remaining_work;
+  const std::chrono::duration<double> work =
+      job.remaining_work / std::max(1.0, Divide(job.deadline - now, kBulkTimeout));
   return work.count() * job.user->query_weight_per_second >
          std::exp2(4 - job.uplink_overload_level) * job.spec->weight * job.user->query_load;
 }
@@ -124,7 +126,7 @@ class DeadlinePolicy final : public Policy {
     for (PortJob& job : jobs) {
       if (IsBulk(*job.spec) != is_bulk || job.has_guaranteed_share) continue;
       if (job.status == Status::kDemoted || !CanFinishAlone(job, now) ||
-          (!is_bulk && IsTooLargeForUplink(job))) {
+          (!is_bulk && IsTooLargeForUplink(job, now))) {
         RejectJob(job, now);
       } else if (job.is_blocked && job.status == Status::kPending) {
         job.service_class = service_class;
@@ -137,7 +139,7 @@ class DeadlinePolicy final : public Policy {
     }
     const auto get_drain_work = [](const PortJob& job) { return job.drain_work; };
     const auto get_port_work = [&](const PortJob& job) {
-      return StretchWork(job, is_bulk ? 1 : (1 - plan.protected_share) * job.available_share);
+      return StretchWork(job, is_bulk ? 1 : 1 - plan.protected_share);
     };
     if (std::ranges::any_of(jobs, [](const PortJob& job) { return job.drain_work.count() > 0; })) {
       RejectLateJobs(side, now, service_class, get_drain_work);

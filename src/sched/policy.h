@@ -35,9 +35,6 @@ struct PortJob {
   // All remaining work depends on peers that have stopped responding. Unless the job is admitted,
   // it takes no port time from others until they resume.
   bool is_blocked = false;
-  // The share of the port that control traffic and first datagrams of later coflows are expected to
-  // leave.
-  double available_share = 1;
   // The time that the consumer of the remaining bytes needs, if it is a limit of its own, as a slow
   // disk is. The jobs with such work share one consumer.
   Duration drain_work{};

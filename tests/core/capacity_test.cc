@@ -93,6 +93,75 @@ TEST_F(CapacityTest, SlowPathWithAnUnsteadyRateIsMeasured) {
   EXPECT_GT(named_count, 30);
 }
 
+// A token bucket before host 0 passes `policer_mbps`, and drops the excess without a queue.
+class PolicerTest : public CapacityTest {
+ protected:
+  void SetUp() override {
+    Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});
+    cluster->GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
+      if (datagram.destination != 0) return true;
+      const Duration elapsed = cluster->GetTime() - std::exchange(time_, cluster->GetTime());
+      tokens_ = std::min(tokens_ + ToSeconds(elapsed) * policer_mbps * 1e6 / 8, 128e3);
+      const auto size = static_cast<double>(datagram.size + kDatagramOverheadBytes);
+      if (tokens_ < size) return false;
+      tokens_ -= size;
+      return true;
+    });
+  }
+
+  double policer_mbps = 100;
+
+ private:
+  double tokens_ = 0;
+  Time time_;
+};
+
+TEST_F(PolicerTest, OverloadKeepsMostOfItsRate) {
+  OfferFanIns(60, 17ms, 40'000);
+  // The policer passes 37 of the 59 coflows of each second.
+  EXPECT_GT(CountComplete(OfferFanIns(177, 17ms, 40'000)), 3 * 37 * 0.7);
+}
+
+TEST_F(PolicerTest, LimitEndsAfterThePolicer) {
+  OfferFanIns(60, 17ms, 40'000);
+  ASSERT_LT(GetHost(0).GetMetrics().ingress_capacity_bytes_per_second * 8e-6, 200);
+  policer_mbps = 10'000;
+  OfferFanIns(120, 17ms, 40'000);
+  EXPECT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
+}
+
+// The parameters are the share of lost datagrams, and the most samples of 200 with a limit.
+class RandomLossTest : public CapacityTest,
+                       public testing::WithParamInterface<std::pair<double, int>> {};
+
+TEST_P(RandomLossTest, IsNotTakenForCongestion) {
+  Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});
+  cluster->GetFabric().ChangeImpairments([](Impairments& link) { link.loss = GetParam().first; });
+  OfferFanIns(200, 20ms, 40'000);
+  int limited_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    OfferFanIns(1, 20ms, 40'000);
+    limited_count +=
+        GetHost(0).GetMetrics().ingress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath);
+  }
+  EXPECT_LE(limited_count, GetParam().second);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shares, RandomLossTest,
+                         testing::Values(std::pair(0.01, 0), std::pair(0.2, 15)));
+
+TEST_F(CapacityTest, SlowHostsAreNotTakenForCongestion) {
+  Start({.host_count = kSenderCount + 1,
+         .fabric = {.link_mbps = 1000},
+         .datagram_cpu_time = 500us,
+         .first_slow_host = 1,
+         .last_slow_host = 3});
+  for (int index = 0; index < 100; ++index) {
+    OfferFanIns(1, 20ms, 40'000);
+    ASSERT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
+  }
+}
+
 // The parameter is whether the path is long from the start.
 class LongPathTest : public CapacityTest, public testing::WithParamInterface<bool> {};
 

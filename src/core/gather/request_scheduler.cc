@@ -267,7 +267,6 @@ bool RequestScheduler::GrantRetry(ServiceClass service_class) {
   const PortWork work = EstimateGrantWork(grant.size);
   const std::optional<Duration> port_delay = ingress_.TryReserve(work, service_class);
   if (!port_delay) return false;
-  ingress_.NoteGrant(work.wire_bytes, /*is_resend=*/!shard.needs_body);
   writer_.SendRetry(shard, grant);
   MarkSent(shard, ShardState::kAwaited, work, services_.now + *port_delay);
   return true;
@@ -281,7 +280,6 @@ void RequestScheduler::GrantShards(size_t count, const ReplyGrant& grant, PortWo
     if (order_[next_index_]->state <= ShardState::kUngranted) order_[index++] = order_[next_index_];
   }
   const std::span<Shard* const> shards = std::span(order_).first(count);
-  ingress_.NoteGrant(work.wire_bytes * count, /*is_resend=*/false);
   writer_.SendRequests(shards, grant);
   const Time wait_time = services_.now + port_delay + ingress_.GetPortTime(work * count) / 2;
   for (Shard* shard : shards) MarkSent(*shard, ShardState::kAwaited, work, wait_time);
@@ -301,8 +299,7 @@ void RequestScheduler::MarkSent(Shard& shard, ShardState state, PortWork work, T
   table_.SetState(shard, state);
   shard.reservation += work;
   shard.wait_time = wait_time;
-  if (is_retry && shard.timeout_count > 0)
-    shard.retry_time = std::min(shard.retry_time, wait_time);
+  if (is_retry && shard.timeout_count > 0) shard.retry_time = std::min(shard.retry_time, wait_time);
 }
 
 void RequestScheduler::RecordAnnouncement(const Shard& shard, uint64_t size,

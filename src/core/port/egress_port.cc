@@ -23,7 +23,8 @@ EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy&
     : services_(services),
       transmitter_(transmitter),
       queries_(meters.queries),
-      capacity_(services, transmitter, meters, PortSide::kEgress),
+      fabric_(meters.fabric),
+      capacity_(meters, PortSide::kEgress),
       planner_(services, policy, meters, capacity_),
       yield_timer_(services.timers, [] {}) {}
 
@@ -71,9 +72,9 @@ void EgressPort::ProbeIfDue() {
   // A probe must not overtake demoted bytes, and so count them as delivered. But other hosts'
   // traffic delays their queue too, so it only checks a limit that is already known.
   if (is_sending_demoted_ && !capacity_.GetPathMbps()) return;
-  capacity_.ProbeIfDue(transmitter_.GetSentBytes(), is_sending_demoted_           ? kDemotedQueue
-                                                    : planner_.HasRecentQueries() ? kQueryQueue
-                                                                                  : kBulkQueue);
+  fabric_.ProbeIfDue(PortSide::kEgress, is_sending_demoted_           ? kDemotedQueue
+                                        : planner_.HasRecentQueries() ? kQueryQueue
+                                                                      : kBulkQueue);
 }
 
 void EgressPort::CountSentDatagrams() {
@@ -86,11 +87,7 @@ void EgressPort::CountSentDatagrams() {
 void EgressPort::Poll() {
   UpdateSlowdown();
   ProbeIfDue();
-  const uint64_t control_count = services_.metrics.control_datagrams_sent;
-  planner_.RecordOverhead(capacity_.GetPathTime(
-      PortWork{kDatagramOverheadBytes + kPortTuning.plan.typical_control_frame_bytes, 1} *
-      (control_count - std::exchange(control_datagram_count_, control_count))));
-  planner_.PlanIfDue(1);
+  planner_.PlanIfDue();
   Duration cpu_time{};
   while (!queue_.empty() && transmitter_.CheckLinkRoom()) {
     const auto [demand, service_class] = SelectDemand();

@@ -87,6 +87,7 @@ class EgressPort {
   NodeServices& services_;
   Transmitter& transmitter_;
   QueryMonitor& queries_;
+  FabricEstimator& fabric_;
   PortCapacity capacity_;
   PortPlanner planner_;
   absl::btree_map<EgressDemand::QueueKey, EgressDemand*> queue_;
@@ -95,7 +96,6 @@ class EgressPort {
   int64_t demand_count_ = 0;
   // What the host had sent at the last count.
   PortWork sent_work_;
-  uint64_t control_datagram_count_ = 0;
 };
 
 }  // namespace coflow

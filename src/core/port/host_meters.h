@@ -1,19 +1,19 @@
 #pragma once
 
-#include "core/port/base_rtt_meter.h"
 #include "core/port/congestion_control.h"
 #include "core/port/cpu_meter.h"
+#include "core/port/fabric_estimator.h"
 #include "core/port/query_monitor.h"
 
 namespace coflow {
 
 // The measurements that both ports of a host use.
 struct HostMeters {
-  HostMeters(NodeServices& services, Transmitter& transmitter)
-      : cpu(services), base_rtt(services, transmitter), queries(services) {}
+  HostMeters(NodeServices& services, Transmitter& transmitter, const Peers& peers)
+      : cpu(services), fabric(services, transmitter, peers, cpu), queries(services) {}
 
   CpuMeter cpu;
-  BaseRttMeter base_rtt;
+  FabricEstimator fabric;
   QueryMonitor queries;
   CongestionTable congestion;
 };

@@ -18,25 +18,14 @@ IngressPort::IngressPort(NodeServices& services, Transmitter& transmitter, Polic
                          HostMeters& meters)
     : services_(services),
       rtt_(transmitter.GetRtt()),
-      capacity_(services, transmitter, meters, PortSide::kIngress),
+      fabric_(meters.fabric),
+      capacity_(meters, PortSide::kIngress),
       planner_(services, policy, meters, capacity_),
-      uplink_monitor_(services, capacity_),
-      demoted_window_(services, transmitter, meters.base_rtt),
       pacer_timer_(services.timers, [] {}),
       limits_(ComputeLimits()) {}
 
 Duration IngressPort::GetPacingTime(PortWork work) const {
   return planner_.HasRecentQueries() ? capacity_.GetPacingTime(work) : capacity_.GetLinkTime(work);
-}
-
-void IngressPort::HandleProbeResponse(const QueueProbeFrame& frame) {
-  if (frame.queue == kDemotedQueue) {
-    return demoted_window_.HandleResponse(
-        frame, GetByteTime(received_bytes_ - std::min(frame.byte_count, received_bytes_)));
-  }
-  if (frame.queue == kQueryQueue) uplink_monitor_.HandleResponse(frame, received_bytes_);
-  if (frame.role == ProbeRole::kResponse) capacity_.HandleProbeResponse(frame, received_bytes_);
-  limits_ = ComputeLimits();
 }
 
 // The pacing time of `wire_bytes` in full datagrams.
@@ -80,8 +69,8 @@ IngressPort::Limits IngressPort::ComputeLimits() const {
     }
   }
   const uint64_t path_size = get_bytes(GetRtt().GetBase());
-  const auto max_burst_size = static_cast<uint64_t>(excess_size * burst_limit_.GetFactor());
-  const uint64_t burst_size = std::clamp(wake_up_size, excess_size, max_burst_size);
+  // A daemon that wakes up late fills the whole buffer, so that its port is not idle meanwhile.
+  const uint64_t burst_size = std::max(excess_size, std::min(wake_up_size, buffer_size));
   const uint64_t window_size = std::min(path_size + burst_size, socket_size);
   const uint64_t queue_size = std::min(
       std::max<uint64_t>(wake_up_size, kPortTuning.ingress.min_queue_datagrams * options.mtu),
@@ -90,8 +79,7 @@ IngressPort::Limits IngressPort::ComputeLimits() const {
           .flow_size = std::min(path_size + queue_size, window_size),
           .window_size = window_size,
           .background_window_size =
-              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size,
-          .is_burst_limited = wake_up_size > max_burst_size};
+              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size};
 }
 
 Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
@@ -101,28 +89,22 @@ Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
 }
 
 void IngressPort::NoteDatagram(HostId sender, size_t plaintext_size) {
-  last_sender_ = sender;
   const bool is_behind = services_.socket_delay > kPortTuning.ingress.max_granting_socket_delay;
   grant_resume_time_ =
       is_behind ? services_.now + kPortTuning.ingress.socket_drain_time : Time::min();
   capacity_.NoteDatagrams({plaintext_size + kDatagramOverheadBytes, 1});
   const Duration time = GetPacingTime({plaintext_size + kDatagramOverheadBytes, 1});
-  received_bytes_ += plaintext_size + kDatagramOverheadBytes;
+  fabric_.NoteDatagram(sender, plaintext_size + kDatagramOverheadBytes);
   unscheduled_time_ += time;
   arrival_clock_ += time;
 }
 
-void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size,
-                              bool was_granted) {
+void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size) {
   const uint64_t charged_size = std::min(size, charge.size);
   Uncharge(charge, charged_size);
   planner_.RecordProgress();
   if (sender == services_.options.host) return;
   unscheduled_time_ -= GetPayloadTime(charged_size);
-  // Granted bytes that come late delay the pacer, but they are part of the plan.
-  if (was_granted && size > charged_size) {
-    planner_.RecordOverhead(-GetPayloadTime(size - charged_size));
-  }
 }
 
 // A bulk flow always has bytes outstanding, so a port with nothing else samples it all the same.
@@ -140,9 +122,7 @@ void IngressPort::AddRttSample(Duration sample, bool is_bulk) {
 
 void IngressPort::UpdatePacer() {
   const Time now = services_.now;
-  meter_.Advance(now, port_idle_time_);
   const Duration unscheduled_time = std::exchange(unscheduled_time_, {});
-  planner_.RecordOverhead(unscheduled_time);
   const Time latest_time = now + GetByteTime(services_.options.port_buffer_bytes);
   // One datagram may be in transmission, so only a longer gap shows that the port was idle.
   const Duration idle_time =
@@ -161,26 +141,13 @@ void IngressPort::UpdatePacer() {
 }
 
 void IngressPort::Poll() {
-  capacity_.SetUplinkSlowdown(uplink_monitor_.GetSlowdown());
   UpdatePacer();
-  const double overload_level = uplink_monitor_.GetOverloadLevel();
-  if (uplink_monitor_.TakeProbeRequest()) {
-    capacity_.SendProbe(received_bytes_, kQueryQueue);
-  } else if (planner_.HasRecentQueries()) {
-    capacity_.ProbeIfDue(received_bytes_, kQueryQueue,
-                         overload_level > 0 ? kPortTuning.ingress.overloaded_probe_spacing
-                                            : kPortTuning.ingress.query_probe_spacing);
-  } else {
-    capacity_.ProbeIfDue(received_bytes_, kBulkQueue);
-  }
-  planner_.PlanIfDue(meter_.GetUsableShare(), overload_level);
+  fabric_.ProbeIfDue(PortSide::kIngress, planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
+  planner_.PlanIfDue();
   pacer_timer_.Stop();
   if (planner_.GetDemands().empty()) return bulk_rtt_.reset();
   if (services_.now < grant_resume_time_) return pacer_timer_.Set(grant_resume_time_);
   limits_ = ComputeLimits();
-  burst_limit_.Advance(
-      services_.now,
-      limits_.is_burst_limited && meter_.GetUsableShare() < kPortTuning.ingress.min_usable_share);
   if (planner_.HasQueryCredit() && !ServeClass(ServiceClass::kDeadline)) return;
   for (const ServiceClass service_class :
        {ServiceClass::kProtected, ServiceClass::kDeadline, ServiceClass::kDemoted,
@@ -209,8 +176,7 @@ bool IngressPort::ServeClass(ServiceClass service_class) {
 
 std::optional<int64_t> IngressPort::FindNextFlowOrder(IngressDemand& demand,
                                                       ServiceClass service_class) {
-  if (IsDemotedQuery(demand) && !(demoted_window_.HasRoom() && uplink_monitor_.CheckDemotedRoom()))
-    return std::nullopt;
+  if (IsDemotedQuery(demand) && !fabric_.CheckDemotedRoom()) return std::nullopt;
   const std::optional<int64_t> flow_order = demand.GetNextFlowOrder(service_class);
   return flow_order && planner_.CheckBulkRoom(demand, service_class) ? flow_order : std::nullopt;
 }
@@ -244,7 +210,7 @@ bool IngressPort::GrantNext(IngressDemand& demand, ServiceClass service_class) {
   if (!demand.GrantNext(service_class)) return false;
   const uint64_t size = granted_bytes_ - earlier_bytes;
   planner_.ChargeBulk(demand, service_class, ComputePayloadWork(services_, size));
-  if (IsDemotedQuery(demand)) demoted_window_.AddBytes(size, last_sender_, received_bytes_);
+  if (IsDemotedQuery(demand)) fabric_.ChargeDemoted(size);
   return true;
 }
 
@@ -262,7 +228,6 @@ bool IngressPort::CheckPacerRoom(Duration time, ServiceClass service_class) {
       port_idle_time_ + time -
       (IsBackground(service_class) ? short_queue_time : GetByteTime(limits_.queue_size));
   if (std::min(grant_time, port_idle_time_) <= services_.now) return true;
-  if (!IsBackground(service_class)) meter_.NoteBacklog();
   // Waking for a quarter of the queue at a time lets grants share wake-ups.
   pacer_timer_.Set(
       std::max(std::min(grant_time, port_idle_time_), port_idle_time_ - short_queue_time));
@@ -291,10 +256,7 @@ bool IngressPort::TryCharge(WindowCharge& charge, HostId sender, uint64_t size,
     new_charge.max_counted_size = 1 + static_cast<uint64_t>(rate_share * window_size);
   const uint64_t added_size =
       new_charge.GetCountedSize() - std::min(new_charge.GetCountedSize(), charge.GetCountedSize());
-  if (used_size > 0 && used_size + added_size > window_size) {
-    if (!is_background) meter_.NoteBacklog();
-    return false;
-  }
+  if (used_size > 0 && used_size + added_size > window_size) return false;
   const Duration time = GetPayloadTime(size);
   if (!CheckPacerRoom(time, service_class)) return false;
   ChargePacer(time, service_class);

@@ -8,11 +8,7 @@
 // the window to the next one.
 #pragma once
 
-#include "core/port/burst_limit.h"
-#include "core/port/demoted_traffic_window.h"
-#include "core/port/port_meter.h"
 #include "core/port/port_planner.h"
-#include "core/port/uplink_monitor.h"
 
 namespace coflow {
 
@@ -55,7 +51,6 @@ class IngressPort {
     uint64_t flow_size;   // The most that one flow may have outstanding.
     uint64_t window_size;
     uint64_t background_window_size;
-    bool is_burst_limited;  // `queue_size` does not cover the time until the next Poll.
   };
 
   IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters);
@@ -63,24 +58,14 @@ class IngressPort {
   // Call for every datagram from the network. It counts as unscheduled, and so delays later grants,
   // unless NoteArrival or ReleaseReservation follows.
   void NoteDatagram(HostId sender, size_t plaintext_size);
-  void HandleProbeResponse(const QueueProbeFrame& frame);
   // Plans if that is due, and serves demands while the pacer and the window have room.
   void Poll();
 
   // Charges a grant of `size` bytes to the pacer and the window. Returns false if either has no
   // room; a later Poll then serves the demand again. Only for use in GrantNext.
   bool TryCharge(WindowCharge& charge, HostId sender, uint64_t size, ServiceClass service_class);
-  // Call after each grant. Resends show that a buffer has overflowed.
-  void NoteGrant(uint64_t size, bool is_resend) {
-    burst_limit_.NoteGrant(size, is_resend);
-    uplink_monitor_.RecordGrant(size, is_resend);
-  }
-  // The configured port buffer, or more once larger bursts have passed without loss.
-  [[nodiscard]] uint64_t EstimateBufferSize() const {
-    return static_cast<uint64_t>(services_.options.port_buffer_bytes * burst_limit_.GetFactor());
-  }
-  // `size` new bytes arrived from `sender`. Those beyond `charge` are late if `was_granted`.
-  void NoteArrival(WindowCharge& charge, HostId sender, uint64_t size, bool was_granted);
+  // `size` new bytes arrived from `sender`.
+  void NoteArrival(WindowCharge& charge, HostId sender, uint64_t size);
   // The charged bytes are no longer expected soon.
   void Uncharge(WindowCharge& charge) { Uncharge(charge, charge.size); }
 
@@ -112,7 +97,7 @@ class IngressPort {
   [[nodiscard]] bool HasSpareTime(Duration time_left) const {
     return GetPlannedTime() + GetBacklog() <
                Scale(time_left, kPortTuning.ingress.max_spare_time_load) &&
-           uplink_monitor_.GetOverloadLevel() == 0 && !capacity_.IsCpuBusy();
+           fabric_.GetOverloadLevel() == 0 && !capacity_.IsCpuBusy();
   }
   // As of the last Poll that served demands.
   [[nodiscard]] const Limits& GetLimits() const { return limits_; }
@@ -145,12 +130,9 @@ class IngressPort {
 
   NodeServices& services_;
   RttEstimator& rtt_;
+  FabricEstimator& fabric_;
   PortCapacity capacity_;
   PortPlanner planner_;
-  UplinkMonitor uplink_monitor_;
-  DemotedTrafficWindow demoted_window_;
-  PortMeter meter_;
-  BurstLimit burst_limit_;
   // While the port has only bulk coflows. Their samples include their own queues, so they must not
   // reach the estimate by which deadlines are planned.
   std::optional<RttEstimator> bulk_rtt_;
@@ -166,9 +148,7 @@ class IngressPort {
   uint64_t background_size_ = 0;
   PortWork reserved_work_;
   Duration unscheduled_time_{};  // Arrived since the last Poll, beyond the charged grants.
-  uint64_t received_bytes_ = 0;
-  HostId last_sender_ = kUnknownHost;
-  uint64_t granted_bytes_ = 0;  // The total of all grants and reservations.
+  uint64_t granted_bytes_ = 0;   // The total of all grants and reservations.
   Limits limits_;
   // The min-heap of ServeDemands: a lower bound of a demand's next flow order, and its index.
   std::vector<std::pair<int64_t, size_t>> turns_;

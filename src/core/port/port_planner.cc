@@ -157,14 +157,8 @@ void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
   demand.proposals_.push_back(std::move(proposal));
 }
 
-void PortPlanner::RecordOverhead(Duration work) {
-  const Duration elapsed = services_.now - std::exchange(overhead_time_, services_.now);
-  overhead_share_ = overhead_share_ / (1 + elapsed / kPortTuning.plan.overhead_window) +
-                    work / kPortTuning.plan.overhead_window;
-}
-
-void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
-  meters_.base_rtt.SetPortBusy(side_, !demands_.empty(), capacity_.GetPathMbps().has_value());
+void PortPlanner::PlanIfDue() {
+  meters_.fabric.SetPortBusy(side_, !demands_.empty());
   if (demands_.empty() || !(has_change_ || has_progress_)) return;
   if (services_.now < next_plan_time_ &&
       !(has_change_ && demands_.size() <= kPortTuning.plan.cheap_plan_size)) {
@@ -183,11 +177,9 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
     return std::pair(entry.first.deadline, entry.first.key);
   });
   jobs_.clear();
-  const double overhead_share =
-      std::clamp(overhead_share_, 0.0, kPortTuning.plan.max_overhead_share);
+  const double overload_level = side_ == PortSide::kIngress ? meters_.fabric.GetOverloadLevel() : 0;
   for (const auto& entry : entries_) {
-    jobs_.emplace_back(entry.first).available_share = usable_share * (1 - overhead_share);
-    jobs_.back().uplink_overload_level = overload_level;
+    jobs_.emplace_back(entry.first).uplink_overload_level = overload_level;
   }
   const PortPlan plan = policy_.PlanPort(services_.options.host, side_, services_.now, jobs_);
   planned_time_ = {};

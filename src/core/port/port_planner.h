@@ -20,11 +20,7 @@ class PortPlanner {
   void Remove(Demand& demand);
   // Bytes moved: plans at a later Poll, without waking up for it.
   void RecordProgress() { has_progress_ = true; }
-  // Port time went to bytes outside the plan; a negative `time` corrects an earlier call.
-  void RecordOverhead(Duration time);
-  // `usable_share` is the share of the port's time that can be used at all. See UplinkMonitor for
-  // `overload_level`.
-  void PlanIfDue(double usable_share, double overload_level = 0);
+  void PlanIfDue();
 
   [[nodiscard]] HostId GetHost() const { return services_.options.host; }
   // Without queries, only the windows of bulk coflows adapt to the measured capacity, and no pacer.
@@ -93,8 +89,6 @@ class PortPlanner {
   Time protected_time_;
   Duration query_credit_{};
   double protected_share_ = 0;
-  double overhead_share_ = 0;  // A moving average, as of overhead_time_.
-  Time overhead_time_;
   // The share of the link rate with which bulk is planned, as of sustained_time_.
   double sustained_share_ = 1;
   Time sustained_time_;

@@ -9,15 +9,6 @@ namespace coflow {
 using namespace std::chrono_literals;
 
 struct PortTuning {
-  // BaseRttMeter; journal/base-round-trip.md.
-  // Probes are this far apart at first and while a path estimate limits a port, and otherwise...
-  Duration min_rtt_probe_interval = 20ms;
-  Duration max_rtt_probe_interval = 1000ms;  // ...this far.
-  // A round trip above this multiple of the base has met a queue.
-  double unqueued_rtt_multiple = 2.5;
-  // The median of this many responses survives one that is local or late.
-  size_t min_rtt_sample_count = 3;
-
   // QueryMonitor and BulkThrottle; journal/bulk-throttle.md.
   // A host takes part in queries for this long after a flow of one.
   Duration query_memory = 1000ms;
@@ -41,82 +32,65 @@ struct PortTuning {
   // Beside queries, a Ping follows a bulk coflow's bytes at least this often.
   Duration max_bulk_ping_interval = 5ms;
 
-  // PathEstimator; journal/measured-capacity.md.
-  struct Path {
+  // FabricEstimator; journal/fabric-estimator.md.
+  struct Fabric {
     // Probes are at least this share of the port buffer apart, so a full buffer yields several
-    // samples.
+    // samples. The spacing doubles while they find nothing, up to these multiples.
     uint64_t probes_per_buffer = 6;
-    uint64_t min_spacing_datagrams = 12;
-    // The spacing grows to these multiples while probes find nothing, with and without an estimate.
-    uint64_t max_limited_spacing = 4;
-    uint64_t max_unlimited_spacing = 64;
-    // A queue counts if it holds this share of the minimum spacing.
-    double min_queue_share = 0.75;
-    // The rates of a series differ by at most this ratio. It takes the first length to set an
-    // estimate, and the second to confirm one that is at most `max_confirmation_ratio` higher.
+    uint64_t max_spacing = 64;
+    uint64_t max_query_spacing = 8;
+    uint64_t max_congested_spacing = 2;
+    // Of the probes that are spaced by time.
+    Duration probe_interval = 20ms;
+    // Jitter does not explain a longer delay.
+    Duration probe_timeout = 100ms;
+    // A sample says nothing about the fabric after this time.
+    Duration memory = 1s;
+    // The same for a conclusion from many: a level, a failed trial, or the estimate in a grant.
+    Duration long_memory = 10s;
+    // A round trip above this multiple of the base has met a queue.
+    double unqueued_rtt_multiple = 2.5;
+
+    // PathRate. An estimate takes this many samples whose rates differ by at most this ratio.
+    size_t series_length = 6;
     double max_sample_ratio = 1.3;
-    size_t min_series_length = 6;
-    size_t min_confirmation_length = 3;
-    double max_confirmation_ratio = 1.15;
-    size_t max_series_length = 8;
-    // Jitter does not explain a longer delay, so the rates of such samples need not agree.
-    Duration max_jitter_delay = 100ms;
-    // The delivered rate that raises an estimate spans this many of the least spacings.
-    uint64_t spacings_per_increase = 4;
     // An estimate above this share of the link rate is taken for noise.
     double max_link_share = 0.9;
-    double drain_gain = 0.95;
-    double min_probing_gain = 1.03;
-    double max_probing_gain = 2;
+    // A limited port is paced this share below its estimate to drain a queue, and as much above it
+    // to find more. While it does find more, that grows up to this multiple.
+    double pacing_step = 0.05;
+    double max_gain = 2;
     // An estimate that no queue confirms doubles in this time.
     std::chrono::duration<double> doubling_time = 20s;
-    // A sender uses the estimate in a receiver's grant for this long.
-    Duration peer_estimate_lifetime = 10s;
-  } path;
 
-  // UplinkMonitor; journal/shared-uplinks.md. A fill is a delay as a share of a full buffer's.
-  struct Uplink {
-    // Shorter delays cannot be measured in user space.
+    // SharedLink. A fill is a delay as a share of a full buffer's, which is at least this time:
+    // shorter delays cannot be measured in user space.
     Duration min_buffer_time = 1ms;
     // The responder's own port normally holds up to this share of a buffer.
     double ignored_fill = 0.08;
-    // A loss counts as this multiple of the mean fill, so that one without a queue counts for
-    // nothing.
-    double loss_fill_multiple = 3;
-    // Only a later response detects a loss. One that is older by then does not count.
-    Duration max_loss_age = 200ms;
-    // A reference that is later than this has waited for a paused host.
-    Duration max_jitter = 10ms;
-    // The largest of a few delays underestimates the jitter, so a queue must exceed this multiple.
-    int jitter_multiple = 2;
-    double max_overload_level = 8;
     double fill_sample_weight = 0.3;
-    // The level rises above this fill of the upstream buffer, and falls below it...
+    // The level rises above this fill, and falls below it, by this much a second for each unit of
+    // the difference.
     double target_fill = 0.02;
-    // ...by this much a second for each unit of the difference.
-    double level_gain = 120;
-    // The level also decays with this time constant, so that the levels of all hosts converge.
-    double level_seconds = 10;
-    double slowdown_per_fill = 5;
-    Duration max_fill_sample_age = 30ms;
-    Duration sample_lifetime = 1s;
-    // After a sample above this fill, the share of resends in this window adds to the slowdown.
-    double long_queue_fill = 0.4;
-    std::chrono::duration<double> resend_window = 50ms;
-    double slowdown_per_resend_share = 50;
-    double min_granted_bytes = 20'000;  // Added to the divisor of that share.
-  } uplink;
-
-  // DemotedTrafficWindow; journal/shared-uplinks.md.
-  struct Demoted {
-    uint64_t min_datagrams = 16;
-    uint64_t max_multiple = 256;
-    Duration response_timeout = 100ms;
-    // After this time without a probe, the window starts again at its minimum.
-    Duration idle_timeout = 100ms;
-    // Grants pause for this multiple of the time that a probe waited while the port was idle.
+    double level_gain = 30;
+    double max_level = 8;
+    double slowdown_per_fill = 10;
+    double slowdown_per_lost_share = 50;
+    // The link counts as full for this long after a probe has waited there.
+    Duration queue_memory = 300ms;
+    // Demoted grants pause for this multiple of the time that their probe waited upstream.
     int pause_per_delay = 8;
-  } demoted;
+
+    // LossLimit. Chance explains the loss of this share of an interval's datagrams, and this count.
+    Duration loss_interval = 50ms;
+    double ignored_loss_share = 0.04;
+    double ignored_loss_count = 10;
+    // A trial must divide the loss by this much. Each failure multiplies the time until the next.
+    double min_loss_reduction = 3;
+    int trial_backoff_factor = 4;
+    // Each interval without loss raises the limit by this multiple of the last one's increase.
+    double increase_growth = 1.5;
+  } fabric;
 
   // CongestionControl; journal/congestion-control.md.
   struct Congestion {
@@ -156,25 +130,6 @@ struct PortTuning {
     Duration max_send_time = 1ms;
   } cpu;
 
-  // PortMeter; journal/overload.md.
-  struct Meter {
-    Duration window = 200ms;
-    // One pause of the daemon says little about the next.
-    Duration max_sample = 20ms;
-    double ignored_share = 0.02;
-  } meter;
-
-  // BurstLimit; journal/busiest-receiver.md.
-  struct Burst {
-    // Longer than the detection of a loss takes.
-    Duration period = 10ms;
-    Duration pause_after_loss = 100ms;
-    uint64_t bytes_per_tolerated_loss = 200;
-    double increase = 1.15;
-    double decrease = 0.7;
-    double max_factor = 16;
-  } burst;
-
   // DrainMeter; journal/measured-capacity.md.
   struct Drain {
     // A consumer may leave a smaller backlog waiting for more bytes.
@@ -201,16 +156,9 @@ struct PortTuning {
     // or after the second time without any.
     Duration max_granting_socket_delay = 50ms;
     Duration socket_drain_time = 1ms;
-    // Below this share of the port, bursts beyond the configured port buffer are tried.
-    double min_usable_share = 0.98;
     // Lower queues share the port buffer, so they get less of it for this long after deadline
     // traffic.
     Duration foreground_memory = 100ms;
-    // The uplink monitor needs probes at least this often, in multiples of their least spacing.
-    uint64_t query_probe_spacing = 8;
-    uint64_t overloaded_probe_spacing = 2;
-    // Above this level of overload, an uplink has no bandwidth left for demoted queries.
-    double max_demoted_service_level = 0.1;
     // The port has spare time while its work takes less than this share of the time left.
     double max_spare_time_load = 0.25;
   } ingress;
@@ -222,7 +170,6 @@ struct PortTuning {
     // With these intervals, planning takes at most a few percent of a core.
     Duration min_plan_interval = 100us;
     Duration plan_interval_per_coflow = 4us;
-    std::chrono::duration<double> overhead_window = 200ms;
     std::chrono::duration<double> sustained_window = 1s;
     Duration max_sustained_step = 20ms;
     size_t max_planned_bulk_count = 256;  // For each user.
@@ -230,9 +177,7 @@ struct PortTuning {
     // A demand is blocked once its peers have been silent for this long; see PortJob::is_blocked.
     Duration peer_silence_timeout = 1s;
     int protected_time_per_query_credit = 10;
-    double max_overhead_share = 0.9;
     Duration protected_burst = 1ms;
-    size_t typical_control_frame_bytes = 30;
   } plan;
 
   // UserLoads; journal/fair-shares.md.

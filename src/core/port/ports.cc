@@ -1,7 +1,5 @@
 #include "core/port/ports.h"
 
-#include "core/port/queue_probe.h"
-
 namespace coflow {
 
 Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Policy& policy)
@@ -9,7 +7,7 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
       transmitter_(transmitter),
       peers_(peers),
       policy_(policy),
-      meters_(services, transmitter),
+      meters_(services, transmitter, peers),
       shedder_(services, transmitter),
       ingress_(services, transmitter, policy, meters_),
       egress_(services, transmitter, policy, meters_) {
@@ -23,39 +21,21 @@ void Ports::HandlePong(const PongFrame& frame) {
   const Duration stall_time = std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay;
   const Duration ignored_time =
       std::min(stall_time, kPortTuning.congestion.max_ignored_socket_delay);
-  const Duration queue_delay = control->HandlePong(frame, meters_.base_rtt.GetRtt(), ignored_time);
+  const Duration queue_delay =
+      control->HandlePong(frame, meters_.fabric.GetBaseRtt(), ignored_time);
   meters_.queries.RecordStall(stall_time);
   // `queue_delay` is a median, which includes the earlier stalls beyond `ignored_time`.
   const Duration path_rtt = services_.now - frame.ping_time - stall_time;
-  meters_.queries.RecordDelay(std::min(queue_delay, path_rtt - meters_.base_rtt.GetRtt()));
+  meters_.queries.RecordDelay(std::min(queue_delay, path_rtt - meters_.fabric.GetBaseRtt()));
   NodeMetrics& metrics = services_.metrics;
   (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
                                             : metrics.egress_window_bytes) =
       control->GetWindowSize();
 }
 
-void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
-  frame.hold_time = std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay;
-  if (frame.role == ProbeRole::kRequest) {
-    const bool has_reference = frame.side == PortSide::kIngress && frame.queue == kQueryQueue;
-    frame.role = ProbeRole::kResponse;
-    frame.is_responder_busy =
-        has_reference &&
-        transmitter_.GetQueryBacklog() > UplinkMonitor::ComputeIgnoredDelay(services_, peer);
-    SendQueueProbe(transmitter_, peer, frame);
-    if (!has_reference) return;
-    // The reference leaves second, so that only a switch queue can make it arrive first.
-    frame.role = ProbeRole::kReference;
-    return SendQueueProbe(transmitter_, peer, frame);
-  }
-  if (frame.queue == kControlQueue) return meters_.base_rtt.HandleResponse(frame);
-  if (frame.side == PortSide::kIngress) return ingress_.HandleProbeResponse(frame);
-  egress_.GetCapacity().HandleProbeResponse(frame, transmitter_.GetSentBytes());
-}
-
 void Ports::NotePeerPath(HostId peer, uint32_t path_mbps) {
   if (path_mbps > 0) {
-    slow_peer_paths_[peer] = {path_mbps, services_.now + kPortTuning.path.peer_estimate_lifetime};
+    slow_peer_paths_[peer] = {path_mbps, services_.now + kPortTuning.fabric.long_memory};
   } else if (!slow_peer_paths_.empty()) {
     slow_peer_paths_.erase(peer);
   }

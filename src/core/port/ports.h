@@ -17,7 +17,9 @@ class Ports {
 
   // Call for every Pong. Congestion control measures the network's queues with Pings.
   void HandlePong(const PongFrame& frame);
-  void HandleQueueProbe(HostId peer, QueueProbeFrame frame);
+  void HandleQueueProbe(HostId peer, const QueueProbeFrame& frame) {
+    meters_.fabric.HandleProbe(peer, frame);
+  }
   // See the methods of Node.
   void NoteBusyTime(Duration time) {
     egress_.CountSentDatagrams();

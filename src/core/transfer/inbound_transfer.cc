@@ -209,7 +209,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   NodeServices& services = GetServices();
   services.metrics.payload_bytes_received += new_size;
   group_.buffers_.drain.NoteReceived(new_size);
-  GetPort().NoteArrival(charge_, sender_, new_size, has_had_turn_);
+  GetPort().NoteArrival(charge_, sender_, new_size);
   if (sample_ && GetReceivedSize() > sample_->offset) {
     // A longer wait in the socket was a pause of this host, and is no part of the path.
     if (services.socket_delay < kMaxSampledSocketDelay)
@@ -288,7 +288,6 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
            ? IsBulk(group_.GetSpec())
            : outstanding_size == 0 || !HasSeveralReceivers(group_.GetSpec()));
   if (!port.TryCharge(charge_, sender_, size, service_class)) return false;
-  port.NoteGrant(size, is_resend);
   Dequeue();
   has_had_turn_ = true;
   SetReservation(!group_.buffers_.is_reserved_by_owner &&

@@ -5,11 +5,11 @@
 namespace coflow {
 namespace {
 
-class UplinkMonitorTest : public testing::Test {
+class SharedLinkTest : public testing::Test {
  protected:
   // Feeds one copy of the response to the probe that left at `sent_time`.
   void FeedCopy(ProbeRole role, Time sent_time) {
-    transcript.Feed(1, QueueProbeFrame{.role = role, .sent_time = sent_time});
+    transcript.Feed(responder, QueueProbeFrame{.role = role, .sent_time = sent_time});
   }
   // Feeds a response whose copy in the query queue is `delay` later than its reference.
   void FeedResponse(Duration delay) {
@@ -19,7 +19,10 @@ class UplinkMonitorTest : public testing::Test {
     FeedCopy(ProbeRole::kResponse, sent_time);
   }
   void FeedOverload() {
-    for (int count = 0; count < 6; ++count) FeedResponse(10ms);
+    for (int count = 0; count < 6; ++count) {
+      responder = 1 + count % 2;
+      FeedResponse(10ms);
+    }
     ASSERT_LT(GetCapacity(), link_capacity / 2);
   }
   uint64_t GetCapacity() {
@@ -29,16 +32,22 @@ class UplinkMonitorTest : public testing::Test {
   Transcript transcript{
       {.host_count = 3, .fabric = {.link_mbps = 100}, .store_kind = StoreKind::kNone}};
   const uint64_t link_capacity = GetCapacity();
+  HostId responder = 1;
 };
 
-TEST_F(UplinkMonitorTest, ProbeWithoutAQueueDoesNotRestoreAnExpiredSlowdown) {
+TEST_F(SharedLinkTest, QueueThatOnlyOneResponderMeetsIsNotShared) {
+  for (int count = 0; count < 20; ++count) FeedResponse(10ms);
+  EXPECT_EQ(GetCapacity(), link_capacity);
+}
+
+TEST_F(SharedLinkTest, ProbeWithoutAQueueDoesNotRestoreAnExpiredSlowdown) {
   FeedOverload();
   transcript.RunFor(1100ms);
   FeedResponse(0ms);
   EXPECT_EQ(GetCapacity(), link_capacity);
 }
 
-TEST_F(UplinkMonitorTest, OldLossesDoNotIncreaseTheSlowdown) {
+TEST_F(SharedLinkTest, OldLossesDoNotIncreaseTheSlowdown) {
   FeedOverload();
   for (int count = 0; count < 6; ++count)
     FeedCopy(ProbeRole::kReference, transcript.GetHost().GetLocalTime());
@@ -49,9 +58,10 @@ TEST_F(UplinkMonitorTest, OldLossesDoNotIncreaseTheSlowdown) {
   EXPECT_GT(GetCapacity(), capacity);
 }
 
-TEST_F(UplinkMonitorTest, WaitInTheSocketIsNoQueue) {
+TEST_F(SharedLinkTest, WaitInTheSocketIsNoQueue) {
   SimulatedHost& host = transcript.GetHost();
   for (int count = 0; count < 6; ++count) {
+    responder = 1 + count % 2;
     const Time sent_time = host.GetLocalTime();
     host.GetNode().NoteSocketDelay(sent_time, 0ms);
     FeedCopy(ProbeRole::kReference, sent_time);

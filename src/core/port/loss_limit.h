@@ -1,0 +1,64 @@
+// Limits the rate of an ingress port that loses datagrams without having a queue, as behind a
+// policer.
+//
+// Loss alone does not show that the rate is its cause. So each reduction is a trial: it stays only
+// if the loss then ends. Otherwise the limit is lifted, and loss is ignored for a time that
+// grows. Without loss the limit rises ever faster, so one that a coincidence has confirmed is
+// gone within about a second.
+#pragma once
+
+#include "core/port/path_rate.h"
+
+namespace coflow {
+
+class LossLimit {
+ public:
+  explicit LossLimit(Time now) : start_time_(now) {}
+
+  // Returns true if the caller must now call EndInterval, and then Update.
+  bool AddDatagram(Time now, uint64_t wire_bytes) {
+    current_.delivered.bytes += wire_bytes;
+    ++current_.received_count;
+    return now >= start_time_ + kPortTuning.fabric.loss_interval;
+  }
+  // See Peers::GetMissingCount.
+  void EndInterval(Time now, int64_t missing_count);
+  void Update(Time now, bool has_other_cause, double link_mbps);
+
+  [[nodiscard]] std::optional<double> GetMbps() const { return mbps_; }
+  [[nodiscard]] Time GetStartTime() const { return start_time_; }
+  // Whether the last interval has lost more than chance explains.
+  [[nodiscard]] bool IsLossy() const { return last_.IsLossy(); }
+  [[nodiscard]] double GetLostShare() const { return last_.GetLostShare(); }
+
+ private:
+  struct Interval {
+    // A few datagrams say little, so their share is reduced.
+    [[nodiscard]] double GetLostShare() const {
+      return lost_count / (lost_count + received_count + kPortTuning.fabric.ignored_loss_count);
+    }
+    [[nodiscard]] bool IsLossy() const;
+
+    RateSample delivered;
+    double received_count = 0;
+    double lost_count = 0;
+  };
+
+  void StartTrial(double mbps);
+  void EndTrial(Time now);
+
+  Time start_time_;  // Of `current_`.
+  Interval current_;
+  Interval last_;
+  Interval previous_;  // The one before `last_`.
+  int64_t max_missing_count_ = 0;
+
+  std::optional<double> mbps_;
+  double increase_ = 0;  // The share by which the next interval without loss raises the limit.
+  int trial_interval_count_ = 0;  // That remain.
+  double trial_lost_share_ = 0;   // Before the trial.
+  Duration backoff_{};
+  Time next_trial_time_ = Time::min();
+};
+
+}  // namespace coflow
