@@ -126,7 +126,7 @@ TEST_F(PolicerTest, LimitEndsAfterThePolicer) {
   OfferFanIns(60, 17ms, 40'000);
   ASSERT_LT(GetHost(0).GetMetrics().ingress_capacity_bytes_per_second * 8e-6, 200);
   policer_mbps = 10'000;
-  OfferFanIns(120, 17ms, 40'000);
+  OfferFanIns(300, 17ms, 40'000);
   EXPECT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
 }
 

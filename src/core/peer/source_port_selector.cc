@@ -13,7 +13,7 @@ namespace {
 constexpr int kTimeoutsBeforeSearch = 4;
 // A port is left once the candidates have delivered this many more probes than it has.
 constexpr int kMinProbeDeficit = 3;
-// A test ends after the first count unless it has met losses, and otherwise after the second.
+// A test has the first count of rounds, and as many more for each lost probe, up to the second.
 constexpr uint8_t kMinTestRoundCount = 16;
 constexpr uint8_t kMaxTestRoundCount = 64;
 // After this many unanswered rounds a test ends, and the host returns to its own port: the peer may
@@ -98,9 +98,9 @@ void SourcePortSelector::RunRound(HostId peer) {
   if (test.symptom == Symptom::kSilence) return RunSearchRound(peer, test);
   // The peer's current port sends in every round.
   const int lost_count = test.round - std::ranges::max(test.received_counts);
-  const bool has_losses =
-      test.symptom == Symptom::kLosses && lost_count * kMinTestRoundCount >= test.round;
-  if (test.round >= (has_losses ? kMaxTestRoundCount : kMinTestRoundCount) ||
+  const bool has_losses = test.symptom == Symptom::kLosses && test.round < kMaxTestRoundCount &&
+                          lost_count >= test.round / kMinTestRoundCount;
+  if ((test.round > 0 && test.round % kMinTestRoundCount == 0 && !has_losses) ||
       ++test.unanswered_count > kMaxUnansweredRoundCount) {
     test.symptom = Symptom::kNone;
     return;

@@ -262,8 +262,8 @@ void FabricEstimator::EndLossInterval() {
   const Time now = services_.now;
   const Time start_time = loss_limit_.GetStartTime();
   loss_limit_.EndInterval(now, peers_.GetMissingCount());
-  // A saturated loop loses datagrams in its socket, and the rate of a port with a queue is known.
-  const bool is_local = cpu_.IsBusy() || port_queue_time_ > start_time;
+  // The rate of a port with a queue is already known.
+  const bool is_local = port_queue_time_ > start_time;
   const bool is_shared =
       !is_local && !GetPort(PortSide::kIngress).rate.GetMbps() && shared_link_.IsFull(now);
   shared_link_.SetLostShare(is_shared ? loss_limit_.GetLostShare() : 0);

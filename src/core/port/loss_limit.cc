@@ -4,11 +4,9 @@
 
 namespace coflow {
 
-// The rate over a stretched interval is that of an idle port.
 bool LossLimit::Interval::IsLossy() const {
   const PortTuning::Fabric& tuning = kPortTuning.fabric;
-  return delivered.time < 2 * tuning.loss_interval &&
-         lost_count > tuning.ignored_loss_share * received_count + tuning.ignored_loss_count;
+  return lost_count > tuning.ignored_loss_share * received_count + tuning.ignored_loss_count;
 }
 
 // Datagrams that were only overtaken count as missing until they arrive, so only a new maximum is
@@ -22,33 +20,44 @@ void LossLimit::EndInterval(Time now, int64_t missing_count) {
 }
 
 void LossLimit::Update(Time now, bool has_other_cause, double link_mbps) {
+  const PortTuning::Fabric& tuning = kPortTuning.fabric;
   if (trial_interval_count_ > 0) {
     if (--trial_interval_count_ == 0) EndTrial(now);
-    return;
+  } else if (last_.IsLossy()) {
+    if (has_other_cause || now < next_trial_time_) return;
+    if (mbps_) return StartTrial(std::max(last_.delivered.GetMbps(), *mbps_ / 2));
+    // The rate over a stretched interval is that of an idle port.
+    const RateSample delivered = previous_.delivered + last_.delivered;
+    if (previous_.IsLossy() && delivered.time < 3 * tuning.loss_interval)
+      StartTrial(delivered.GetMbps());
+  } else if (mbps_) {
+    *mbps_ *= 1 + increase_;
+    increase_ = std::min(increase_ * increase_growth_, tuning.max_gain - 1);
+    if (*mbps_ >= link_mbps) mbps_.reset();
   }
-  const bool is_lossy = !has_other_cause && last_.IsLossy() && now >= next_trial_time_;
-  if (is_lossy && mbps_) return StartTrial(std::max(last_.delivered.GetMbps(), *mbps_ / 2));
-  if (is_lossy && previous_.IsLossy())
-    return StartTrial((previous_.delivered + last_.delivered).GetMbps());
-  if (!mbps_) return;
-  *mbps_ *= 1 + increase_;
-  increase_ =
-      std::min(increase_ * kPortTuning.fabric.increase_growth, kPortTuning.fabric.max_gain - 1);
-  if (*mbps_ >= link_mbps) mbps_.reset();
 }
 
 // Earlier losses come to light in the first interval, so the second one decides.
 void LossLimit::StartTrial(double mbps) {
-  mbps_ = std::min(mbps, mbps_.value_or(mbps)) * (1 - kPortTuning.fabric.pacing_step);
-  increase_ = kPortTuning.fabric.pacing_step / 10;
+  const PortTuning::Fabric& tuning = kPortTuning.fabric;
+  // Loss that returns as the limit rises was no coincidence.
+  increase_growth_ = mbps_ ? 1 + tuning.pacing_step : tuning.unconfirmed_growth;
+  increase_ = tuning.pacing_step / 10;
+  mbps_ = std::min(mbps, mbps_.value_or(mbps)) * (1 - tuning.pacing_step);
   trial_interval_count_ = 2;
-  trial_lost_share_ = last_.GetLostShare();
+  trial_cause_ = last_;
 }
 
 void LossLimit::EndTrial(Time now) {
   const PortTuning::Fabric& tuning = kPortTuning.fabric;
-  if (last_.GetLostShare() < trial_lost_share_ / tuning.min_loss_reduction) {
+  if (last_.GetLostShare() < trial_cause_.GetLostShare() / tuning.min_loss_reduction) {
     backoff_ /= 2;
+    return;
+  }
+  // Only a trial below the rate that was delivered is conclusive.
+  if (*mbps_ > trial_cause_.delivered.GetMbps() * tuning.max_sample_ratio) {
+    *mbps_ /= 2;
+    trial_interval_count_ = 2;
     return;
   }
   mbps_.reset();

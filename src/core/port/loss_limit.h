@@ -55,8 +55,9 @@ class LossLimit {
 
   std::optional<double> mbps_;
   double increase_ = 0;  // The share by which the next interval without loss raises the limit.
+  double increase_growth_ = 1;    // The multiple by which that share then grows.
   int trial_interval_count_ = 0;  // That remain.
-  double trial_lost_share_ = 0;   // Before the trial.
+  Interval trial_cause_;          // The interval before the trial.
   Duration backoff_{};
   Time next_trial_time_ = Time::min();
 };

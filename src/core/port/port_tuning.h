@@ -88,8 +88,8 @@ struct PortTuning {
     // A trial must divide the loss by this much. Each failure multiplies the time until the next.
     double min_loss_reduction = 3;
     int trial_backoff_factor = 4;
-    // Each interval without loss raises the limit by this multiple of the last one's increase.
-    double increase_growth = 1.5;
+    // Until the loss has returned once, each increase of the limit is this multiple of the last.
+    double unconfirmed_growth = 1.5;
   } fabric;
 
   // CongestionControl; journal/congestion-control.md.
