@@ -46,6 +46,25 @@ TEST_F(LostCopyTest, FlowIsNotLostWhileAMirrorThatFollowedTheSearchIsOnItsWay) {
   EXPECT_THAT(ReadVerified(stored, kReceiverHost, flow_size), testing::ElementsAre(0));
 }
 
+TEST_F(LostCopyTest, FlowIsNotLostWhileTheClusterFileOmitsItsHolder) {
+  StoreFlows(1, 1000);
+  cluster->RunFor(3s);
+  cluster->GetFabric().Partition({kHolderHost});
+  Restart(kReceiverHost, /*wipe_disk=*/true);
+  cluster->RunFor(20s);
+  cluster->OmitMembersAt(kReceiverHost, {kHolderHost});
+  cluster->RunFor(5s);
+  EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().flows_lost, 0);
+  const auto read = [&] { return GetHost(kReceiverHost).Submit(ReadRequest{stored.spec}); };
+  EXPECT_EQ(GetError(read()), ErrorCode::kUnavailable);
+  cluster->OmitMembersAt(kReceiverHost, {kHolderHost}, /*is_declared=*/true);
+  EXPECT_EQ(GetError(read()), ErrorCode::kDataLoss);
+  cluster->OmitMembersAt(kReceiverHost, {});
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(5s);
+  EXPECT_THAT(ReadVerified(stored, kReceiverHost, flow_size), testing::ElementsAre(0));
+}
+
 TEST_F(LostCopyTest, FirstCopiesOfLocalFlowsDoNotDelayARepair) {
   Start({.host_count = 5, .fabric = {.link_mbps = 10}});
   StoreFlows(20, 1000);

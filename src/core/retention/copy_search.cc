@@ -32,6 +32,7 @@ void CopySearch::HandleChange(const Holding& holding) {
   search_id_ = 0;
   is_current_ = false;
   requests_.clear();
+  unsearched_holders_.clear();
   timer_.Stop();
 }
 
@@ -59,7 +60,9 @@ void CopySearch::AskHost(HostId host, Duration delay) {
 }
 
 void CopySearch::HandleAck(HostId peer, const CopySearchFrame& frame) {
-  if (frame.search_id != search_id_ || requests_.erase(peer) == 0 || !requests_.empty()) return;
+  if (frame.search_id != search_id_ || requests_.erase(peer) == 0) return;
+  unsearched_holders_.erase(peer);
+  if (!requests_.empty()) return;
   was_settled_ = false;
   timer_.SetIfEarlier(services_.now);
 }
@@ -92,7 +95,12 @@ bool CopySearch::IsSettled() const {
 }
 
 std::optional<HostId> CopySearch::FindPendingHost() const {
-  return requests_.empty() ? std::nullopt : std::optional(requests_.begin()->first);
+  if (!requests_.empty()) return requests_.begin()->first;
+  const Membership& membership = *services_.options.membership;
+  const auto holder = std::ranges::find_if(unsearched_holders_, [&](HostId host) {
+    return host != kUnknownHost && !membership.Contains(host) && !membership.IsRemoved(host);
+  });
+  return holder == unsearched_holders_.end() ? std::nullopt : std::optional(*holder);
 }
 
 size_t CopySearch::CountSoughtFlows() const {
@@ -119,7 +127,7 @@ void CopySearch::HandleTick() {
     if (has_settled && lost_count > 0) inventory_.NoteChange(key);
     lost_count -= scrubber_.CountUnconfirmedLosses(*holding);
     // A sender rightly drops its copy of a coflow that missed while this host was down.
-    if (!requests_.empty() || lost_count <= reported_count || !holding->outcome.IsSuccess())
+    if (FindPendingHost() || lost_count <= reported_count || !holding->outcome.IsSuccess())
       continue;
     services_.metrics.flows_lost += lost_count - std::exchange(reported_count, lost_count);
     services_.environment.LogWarning(fmt::format(

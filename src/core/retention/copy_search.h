@@ -3,6 +3,8 @@
 // flow that is still absent when all have done so is lost.
 #pragma once
 
+#include <set>
+
 #include "core/retention/scrubber.h"
 
 namespace coflow {
@@ -27,7 +29,10 @@ class CopySearch {
   [[nodiscard]] bool HasAbsentFlows() const { return !reported_loss_counts_.empty(); }
   // Whether every host has offered its copies, or has been silent for outcome_timeout.
   [[nodiscard]] bool IsSettled() const;
-  // A host that has not offered all its copies.
+  // `host` was the holder of a flow that is now sought.
+  void AddHolder(HostId host) { unsearched_holders_.insert(host); }
+  // A host that has not offered all its copies. That can be a holder that the cluster file omits
+  // without listing it in removed_host_ids, since the file may be outdated.
   [[nodiscard]] std::optional<HostId> FindPendingHost() const;
   // The lost flows that such a host may have.
   [[nodiscard]] size_t CountSoughtFlows() const;
@@ -56,6 +61,7 @@ class CopySearch {
   bool is_current_ = false;
   bool was_settled_ = false;  // At the last tick.
   std::map<HostId, Request> requests_;
+  std::set<HostId> unsearched_holders_;
   Timer timer_;
 };
 

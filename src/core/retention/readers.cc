@@ -396,7 +396,7 @@ Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) 
   }
   return MakeError(ErrorCode::kUnavailable,
                    "this host lost flow {} of coflow {}, and host {}, which may have a copy, has "
-                   "not returned it",
+                   "not returned it; start that host, or list it in removed_host_ids",
                    flow.attempt.flow_id, holding.spec.id, *host)
       .value();
 }

@@ -256,6 +256,7 @@ void Repairer::HandleRecovery(CoflowKey key, FlowId flow_id) {
 // The flow then has no holder, so no host is monitored for it.
 void Repairer::MarkLost(Holding& holding, const ManifestFlow& flow) {
   FinishTask(holding.key, flow.attempt.flow_id);
+  search_.AddHolder(flow.holder);
   holding.manifest->SetFlowState(flow, FlowState::kLost);
   holding.manifest->SetHolder(flow, services_.options.host);
   inventory_.NoteChange(holding.key);
