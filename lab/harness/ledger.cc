@@ -220,21 +220,27 @@ void Ledger::RecordReadResult(const Event& event) {
   if (has_all_bytes && event.status == Status::kComplete &&
       trace_.coflows[event.coflow].is_recomputable)
     complete_read_times[event.coflow] = event.time;
-  // An unconfirmed release can explain any error but data_loss, and after a recovery that too.
-  const bool may_be_released =
-      release > ReleaseState::kRequested ||
-      (release == ReleaseState::kRequested &&
-       (event.error != ErrorCode::kDataLoss || hosts_[event.host].recovery_time));
-  if (has_all_bytes || !event.HasFlag(kFinalFlag) || may_be_released) return;
+  if (has_all_bytes || !event.HasFlag(kFinalFlag) || release > ReleaseState::kRequested) return;
   if (event.status == Status::kMissed && !event.HasFlag(kCanFinishLateFlag)) return;
+  std::vector<FlowId> released_flow_ids;
+  bool has_held_flow = false;
+  const std::span<const TraceFlow> flows = trace_.GetFlows(event.coflow);
+  for (FlowId id = 0; id < flows.size(); ++id) {
+    if (flow_id.value_or(id) != id || flows[id].receiver != event.host) continue;
+    const ReleaseState state = GetReleaseState(event, id);
+    has_held_flow |= state == ReleaseState::kHeld;
+    if (state > release) released_flow_ids.push_back(id);
+  }
+  // A release can explain any error but data_loss, and after a recovery that too.
+  const bool is_released =
+      release == ReleaseState::kRequested || (!has_held_flow && !released_flow_ids.empty());
+  if (is_released && (event.error != ErrorCode::kDataLoss || hosts_[event.host].recovery_time))
+    return;
   summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, event.status,
                                    event.error, event.HasFlag(kAnyStatusFlag)});
   if (const auto last = complete_read_times.find(event.coflow); last != complete_read_times.end())
     summary_.failed_reads.back().last_complete_time = last->second;
-  for (FlowId id = 0; !flow_id && id < trace_.coflows[event.coflow].flow_count; ++id) {
-    if (GetReleaseState(event, id) > release)
-      summary_.failed_reads.back().released_flow_ids.push_back(id);
-  }
+  summary_.failed_reads.back().released_flow_ids = std::move(released_flow_ids);
 }
 
 void Ledger::RecordDelivery(const Event& event) {

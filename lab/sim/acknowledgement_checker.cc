@@ -116,6 +116,13 @@ void AcknowledgementChecker::CheckReadReply(Coflow& coflow, const Coflow& before
        error.code == ErrorCode::kInvalidArgument)) {
     return;
   }
+  // A cluster file that declares a member removed asserts that its copies are gone.
+  if (error.code == ErrorCode::kDataLoss &&
+      std::ranges::any_of(
+          cluster_.GetHost(coflow.receiver).GetMembership().removed_hosts,
+          [this](HostId host) { return cluster_.GetOptions().node.membership->Contains(host); })) {
+    return;
+  }
   disks_.RecordFailedRead();
   failed_reads_.push_back({coflow, cluster_.GetTime(), error, options.allows_unknown_status});
 }

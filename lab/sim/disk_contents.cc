@@ -8,8 +8,7 @@
 
 namespace coflow {
 
-DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk,
-                              const std::optional<absl::btree_set<Group>>& live_groups) {
+DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk) {
   const auto file_system = std::make_shared<MemoryFileSystem>();
   file_system->Restore(disk);
   EventQueue queue;
@@ -29,17 +28,13 @@ DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& dis
     if (fact && fact->is_sealed && !fact->is_released) contents.sealed_keys.insert(record.id.key);
   };
   store->Replay([&](Group group, Bytes bytes, const PayloadRef& payload) {
-    if (live_groups && !live_groups->contains(group) &&
-        (group == MakeGroup(group.key, GroupKind::kCopy) ||
-         group == MakeGroup(group.key, GroupKind::kInbound))) {
-      return;
-    }
     Decoder decoder(bytes);
     DecodeTagged<Record>(decoder, [&]<typename Type>(const Type& record) {
       if constexpr (std::is_same_v<Type, FactRecord>) {
         add_fact(record, payload);
       } else if constexpr (std::is_same_v<Type, ReplicaRecord>) {
-        if (record.witnesses.version != FactVersion{}) contents.set_owners.insert(record.owner);
+        if (record.witnesses.Exists())
+          contents.histories.emplace(record.owner, record.witnesses.GetHistory());
       } else if constexpr (std::is_same_v<Type, FlowRecord>) {
         if (record.durable_size == record.attempt.size) add_flow(group.key, host, record.attempt);
       } else if constexpr (std::is_same_v<Type, FlowBatchRecord>) {

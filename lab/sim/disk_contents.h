@@ -1,8 +1,6 @@
 // What a snapshot of a simulated disk holds, read without any node's help.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <set>
 
 #include "store/memory_file_system.h"
@@ -14,11 +12,9 @@ struct DiskContents {
   std::set<CopyId> flows;  // Received flows and second copies.
   std::set<CoflowKey> fact_keys;
   std::set<CoflowKey> sealed_keys;  // The host's own manifests that are sealed and not released.
-  std::set<HostId> set_owners;      // The hosts whose witness set the disk stores.
+  std::set<std::pair<HostId, HistoryId>> histories;  // Of the witness sets, with their owners.
 };
 
-// With `live_groups`, it omits the flows of every other group.
-DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk,
-                              const std::optional<absl::btree_set<Group>>& live_groups);
+DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& disk);
 
 }  // namespace coflow

@@ -15,7 +15,9 @@ constexpr Duration kRediscoveryTime = 5s;
 }  // namespace
 
 const DiskContents& DiskHistory::Disk::GetContents() {
-  if (!contents) contents = ReadDiskContents(host, snapshot, live_groups);
+  if (contents) return *contents;
+  contents = ReadDiskContents(host, snapshot);
+  for (const CopyId& id : handed_over_copies) contents->flows.erase(id);
   return *contents;
 }
 
@@ -28,15 +30,9 @@ DiskHistory::DiskHistory(SimulatedCluster& cluster, std::function<void(std::stri
 DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
   Checkpoint& checkpoint = checkpoints_.emplace_back(Checkpoint{cluster_.GetTime()});
   for (size_t index = 0; index < cluster_.GetOptions().host_count; ++index) {
-    SimulatedHost& host = cluster_.GetHost(index);
-    Disk& disk = checkpoint.disks.emplace_back(
-        Disk{static_cast<HostId>(index), host.GetFileSystem().TakeSnapshot()});
-    if (DiskStore* store = host.GetDiskStore()) {
-      store->Replay([&groups = disk.live_groups.emplace()](Group group, Bytes /*record*/,
-                                                           const PayloadRef& /*payload*/) {
-        groups.insert(group);
-      });
-    }
+    const auto host = static_cast<HostId>(index);
+    checkpoint.disks.push_back(
+        {host, cluster_.GetHost(host).GetFileSystem().TakeSnapshot(), handed_over_copies_[host]});
   }
   return checkpoint;
 }
@@ -44,12 +40,10 @@ DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
 void DiskHistory::HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                                         bool is_undeclared_rollback) {
   replaced_disks_.insert(host);
+  handed_over_copies_.erase(host);
   Checkpoint& checkpoint = AddCheckpoint();
   checkpoint.damaged_disk = Disk{host, std::move(old_disk)};
   checkpoint.is_undeclared_rollback = is_undeclared_rollback;
-  const SimulatedClusterOptions& options = cluster_.GetOptions();
-  cluster_.GetQueue().Schedule(cluster_.GetTime() + options.fabric.rtt / 2 + options.poll_interval,
-                               [this] { AddCheckpoint().follows_fault = true; });
 }
 
 // The last copy that a disk fault has left can be one that a repair has not yet synced.
@@ -122,8 +116,7 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
           (!presence.is_before_fault || has_attempt(checkpoint.disks[read.receiver].GetContents()));
       if (is_back) {
         destroyed_until = std::min(destroyed_until, checkpoint.time + kRediscoveryTime);
-      } else if (!presence.is_after_fault &&
-                 (presence.is_before_fault || (is_present && checkpoint.follows_fault))) {
+      } else if (!presence.is_after_fault && presence.is_before_fault) {
         destroyed_until = kNever;
       }
       is_present = presence.is_after_fault;
@@ -165,13 +158,19 @@ bool DiskHistory::HasRecovered(HostId host, Time start_time, Time end_time) cons
 
 // A host starts a new history by the operator's command, or by itself once no disk has its set.
 bool DiskHistory::HasLostHistory(HostId host, const FailedFlowRead& read) {
-  const auto destroys_last_set = [&](Checkpoint& checkpoint) {
-    const Presence presence = FindOnDisks(
-        checkpoint, [&](const DiskContents& disk) { return disk.set_owners.contains(host); });
-    return presence.is_before_fault && !presence.is_after_fault;
+  const auto destroys_history = [&](Checkpoint& checkpoint) {
+    return checkpoint.damaged_disk &&
+           std::ranges::any_of(checkpoint.damaged_disk->GetContents().histories,
+                               [&](const auto& history) {
+                                 const auto has_history = [&](const DiskContents& disk) {
+                                   return disk.histories.contains(history);
+                                 };
+                                 return history.first == host &&
+                                        !FindOnDisks(checkpoint, has_history).is_after_fault;
+                               });
   };
   return HasRecovered(host, read.coflow_start_time, read.time) ||
-         std::ranges::any_of(ListCheckpoints(read.coflow_start_time, read.time), destroys_last_set);
+         std::ranges::any_of(ListCheckpoints(read.coflow_start_time, read.time), destroys_history);
 }
 
 ReadFailureCause DiskHistory::FindCause(const FailedFlowRead& read) {

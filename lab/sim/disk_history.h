@@ -46,8 +46,8 @@ class DiskHistory final : private DiskObserver {
   struct Disk {
     HostId host = 0;
     MemoryFileSystem::Snapshot snapshot;
-    // Of a running daemon. Any other group is erased, although the disk may not show that yet.
-    std::optional<absl::btree_set<Group>> live_groups;
+    // These copies are as good as erased, although the disk may keep them for long.
+    std::vector<CopyId> handed_over_copies;
     std::optional<DiskContents> contents;  // Read on demand.
 
     const DiskContents& GetContents();
@@ -57,8 +57,6 @@ class DiskHistory final : private DiskObserver {
     std::vector<Disk> disks;           // By host, after the fault if there is one.
     std::optional<Disk> damaged_disk;  // The disk that the fault has changed, as it was before.
     bool is_undeclared_rollback = false;
-    // It is half a round trip after a disk fault, so every verdict that has arrived is older.
-    bool follows_fault = false;
   };
   struct Recovery {
     HostId host = 0;
@@ -76,6 +74,12 @@ class DiskHistory final : private DiskObserver {
   void HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                              bool is_undeclared_rollback) override;
   void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) override;
+  void HandleHandover(HostId holder, const CopyId& id) override {
+    handed_over_copies_[holder].push_back(id);
+  }
+  [[nodiscard]] bool HasDrained(HostId host) const override {
+    return cluster_.GetHost(host).HasDrained();
+  }
   Checkpoint& AddCheckpoint();
   [[nodiscard]] std::span<Checkpoint> ListCheckpoints(Time start_time, Time end_time);
   static Presence FindOnDisks(Checkpoint& checkpoint, const DiskPredicate& predicate);
@@ -88,7 +92,8 @@ class DiskHistory final : private DiskObserver {
   std::function<void(std::string_view)> log_;
   std::vector<Checkpoint> checkpoints_;
   std::vector<Recovery> recoveries_;
-  std::multiset<HostId> replaced_disks_;  // Once for each fault.
+  std::map<HostId, std::vector<CopyId>> handed_over_copies_;  // Since the disk was replaced.
+  std::multiset<HostId> replaced_disks_;                      // Once for each fault.
 };
 
 }  // namespace coflow

@@ -300,11 +300,19 @@ class DurabilityRun {
 
   // Without allow_single_copy, no witness set may shrink below two directories.
   void CheckLastDrain() {
-    SimulatedHost& host = cluster_.GetHost(DrawMember());
+    const HostId id = DrawMember();
+    SimulatedHost& host = cluster_.GetHost(id);
+    const Duration timeout = 2 * cluster_.GetOptions().node.host_loss_timeout;
     host.SetDraining(true);
-    cluster_.RunFor(2 * cluster_.GetOptions().node.host_loss_timeout);
-    if (host.GetMetrics().witnessed_hosts == 0)
-      report_.violations.Add("P1/unsafe-drain", "one of the last two hosts is no longer a witness");
+    for (size_t index = 0; index < checker_.GetCoflowCount(); ++index)
+      checker_.ReleaseCoflow(index);
+    cluster_.RunFor(timeout);
+    host.PruneOrphans();
+    cluster_.RunFor(timeout);
+    if (host.GetMetrics().witnessed_hosts == 0 || !host.GetNode().GetDrainError())
+      report_.violations.Add(
+          "P1/unsafe-drain",
+          fmt::format("the drain of host {}, one of the last two, has not failed", id));
   }
 
   void HealFaults() {

@@ -296,6 +296,7 @@ void SimulatedHost::Resume() {
 
 void SimulatedHost::SetDraining(bool is_draining) {
   if (!node_) return;
+  has_drained_ |= is_draining;
   node_->SetDraining(is_draining);
   Wake();
 }
@@ -328,7 +329,9 @@ NodeMetrics SimulatedHost::GetMetrics() const {
   return metrics;
 }
 
-DiskStore* SimulatedHost::GetDiskStore() const { return dynamic_cast<DiskStore*>(store_.get()); }
+const DiskStore* SimulatedHost::GetDiskStore() const {
+  return dynamic_cast<const DiskStore*>(store_.get());
+}
 
 void SimulatedHost::SkipStolenPeriod() {
   const int64_t period = queue_.GetTime().time_since_epoch() / options_.steal_period;
@@ -424,6 +427,8 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->may_be_segmented = header.may_be_segmented;
   datagram->size = static_cast<uint32_t>(size);
   if (options_.drops_gather_proposals) RemoveGatherProposals(*datagram);
+  if (disk_observer_ != nullptr && disk_observer_->HasDrained(header.peer))
+    ReportHandovers(*datagram);
   if (options_.on_stamp) {
     stamp_decoder_.DecodeSent(queue_.GetTime(), header.peer, header.queue,
                               datagram->GetPlaintext());
@@ -433,6 +438,16 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   } else {
     fabric_.Send(datagram);
   }
+}
+
+void SimulatedHost::ReportHandovers(const SimulatedDatagram& datagram) {
+  DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
+    if constexpr (std::is_same_v<Message, CopyHandoverFrame>) {
+      if (!frame.is_ack || !frame.has_evidence) return;
+      disk_observer_->HandleHandover(
+          datagram.destination, {frame.key, id_, frame.attempt.flow_id, frame.attempt.checksum});
+    }
+  });
 }
 
 void SimulatedHost::SendReply(RequestHandle handle, NodeReply reply) {

@@ -27,12 +27,15 @@ struct ReplyLog {
   }
 };
 
-// Is told after a fault has changed a disk. `old_disk` is that disk as it was before.
+// Is told after a fault has changed a disk, which was `old_disk` before.
 class DiskObserver {
  public:
   virtual void HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                                      bool is_undeclared_rollback) = 0;
   virtual void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) = 0;
+  // The receiver has let the draining `holder` erase its copy.
+  virtual void HandleHandover(HostId holder, const CopyId& id) = 0;
+  [[nodiscard]] virtual bool HasDrained(HostId host) const = 0;
 
  protected:
   ~DiskObserver() = default;
@@ -86,6 +89,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void Wake();
 
   [[nodiscard]] bool IsRunning() const { return node_ != nullptr; }
+  [[nodiscard]] bool HasDrained() const { return has_drained_; }  // Now or earlier, even in part.
+  [[nodiscard]] const Membership& GetMembership() const { return *membership_; }
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   [[nodiscard]] bool IsClientRunning() const { return session_ != nullptr; }
   [[nodiscard]] BootId GetBootId() const { return boot_id_; }
@@ -108,7 +113,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   // As of the last Start; 0 without a store.
   [[nodiscard]] DirectoryId GetDirectoryId() const { return directory_id_; }
   // Null unless the daemon runs with StoreKind::kDisk.
-  [[nodiscard]] DiskStore* GetDiskStore() const;
+  [[nodiscard]] const DiskStore* GetDiskStore() const;
   DiskModel& GetDisk() { return disk_; }
 
   // The host's monotonic clock.
@@ -143,6 +148,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   static Time ComputeFirstClockTime(uint64_t seed, HostId host);
   void ResetClock();
   void ConnectClient();
+  void ReportHandovers(const SimulatedDatagram& datagram);
   void SkipStolenPeriod();
   // Returns whether the datagram cost any time.
   bool ChargeCpuTime(const SimulatedDatagram& datagram);
@@ -168,6 +174,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   size_t remaining_stall_count_ = 0;
   std::vector<std::shared_ptr<PayloadRead>> stalled_reads_;
 
+  bool has_drained_ = false;
   bool is_paused_ = false;
   bool is_powered_off_ = true;
   bool has_new_replies_ = false;
