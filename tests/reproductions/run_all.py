@@ -51,8 +51,7 @@ def run_script(name: str, options: argparse.Namespace) -> str:
     command = ["timeout", "--kill-after=30", str(options.timeout), f"{ROOT_DIRECTORY / name}.py"]
     if options.control:
         command.append("--control")
-    if "upgrade" in name:
-        command += select_release_options(name, options)
+    command += select_release_options(name, options)
     log_path = options.log_directory / f"{name.replace('/', '-')}.log"
     start_time = time.monotonic()
     with log_path.open("w") as log:
