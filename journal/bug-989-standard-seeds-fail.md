@@ -13,6 +13,7 @@ An entry now reads its view when it gets its spec. The first guess, an Offer wit
 
 **Seed 76463823, the miss.** The checker was right. A flow of 64 MB within one host exceeded the user's share of 16 times a `memory_quota_bytes` of 4 MiB. Other flows move to the disk at once, but a local one did so only when it was received, after 5 s at the link's rate.
 Meanwhile the host refused each `Send` of that user. A local flow now gets a temporary copy, like a recomputable one.
+The first version kept that copy until the coflow ended, which doubled the flow's space and filled the disk in `history/local_flows_block_all_sends`. It now ends when the flow is received.
 
 **Tests.** `QueuedResendTest.DelayedGrantOfAStoredFlowReleasesNoBytes`, `ReceiverQuotaTest.LateOfferOfARefusedCoflowLeavesNoEntry` and `SenderMemoryTest.LargeLocalFlowDoesNotBlockOtherSendsWhileItIsTransferred` fail without their fixes.
 Later commits draw other scenarios from these seeds, so the fixes were also applied to 838f1ca7, where the three seeds then pass.

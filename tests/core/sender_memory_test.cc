@@ -50,6 +50,22 @@ TEST_F(SenderMemoryTest, LocalFlowsDoNotBlockLaterSends) {
   ExpectCompletion(coflow);
 }
 
+TEST_F(SenderMemoryTest, ReceivedLocalFlowTakesItsSpaceOnlyOnce) {
+  constexpr uint64_t kLargeBytes = 14 * kQuotaBytes;
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 1, 1}, {1, 2, 3}}});
+  Open(coflow);
+  coflow.sends.push_back(GetHost(1).Submit(MakeMemorySend(coflow, coflow.flows[0], kLargeBytes)));
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(1).GetMetrics().held_copies == 1; }));
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(1).GetMetrics().flows_verified == 1; }));
+  cluster->RunFor(100ms);
+  EXPECT_EQ(GetHost(1).GetMetrics().held_copy_bytes, 0U);
+  EXPECT_EQ(GetHost(1).GetMetrics().copy_memory_bytes, 0U);
+  Send(coflow, coflow.flows[1], 1000);
+  ExpectOnTime(coflow);
+  Restart(1, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, 1, kLargeBytes), testing::SizeIs(1));
+}
+
 TEST_F(SenderMemoryTest, LargeLocalFlowDoesNotBlockOtherSendsWhileItIsTransferred) {
   constexpr uint64_t kLargeBytes = 14 * kQuotaBytes;
   for (const bool restarts : {false, true}) {

@@ -208,6 +208,7 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
         layers_.timing.GetRetransmissionTimeout() + 4 * layers_.log.GetSyncLatency();
     layers_.repairer.RequireCopy(*holding_, manifest.GetFlows().back(), delay);
   }
+  if (flow.sender == services_.options.host) layers_.on_local_flow_stored(GetKey(), attempt);
   manifest.WriteParts(/*includes_last_part=*/false);
   SealIfComplete();
 }

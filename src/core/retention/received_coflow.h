@@ -32,6 +32,7 @@ struct ReceiverLayers {
   ReceiptSender& receipts;
   Repairer& repairer;
   Scrubber& scrubber;
+  std::function<void(CoflowKey, const Attempt&)> on_local_flow_stored;
 };
 
 // If `flow_id` was absent at the miss, tells the lead that it was delayed, and not omitted.

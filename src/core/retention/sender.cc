@@ -207,6 +207,11 @@ bool Sender::FinishCopy(const CopyId& id) {
   return flow->is_copy_pending;
 }
 
+void Sender::HandleLocalFlowStored(CoflowKey key, const Attempt& attempt) {
+  if (SentFlow* flow = FindFlow(MakeCopyId(key, services_.options.host, attempt)))
+    flow->coflow.ReplaceTemporaryCopy(*flow);
+}
+
 void Sender::FailFlow(const CopyId& id, const Error& cause) {
   if (FindFlow(id) == nullptr) return;
   UpdateCoflow(id.key, [&](SentCoflow& coflow) {

@@ -47,6 +47,8 @@ class Sender {
   void WriteCopies() { copy_writer_.Poll(); }
   // The receiver has the whole flow. Returns false unless a Send is going to produce its copy.
   bool FinishCopy(const CopyId& id);
+  // This host's receiver has stored a flow that this host sends.
+  void HandleLocalFlowStored(CoflowKey key, const Attempt& attempt);
   // Fails the Sends of that attempt, if this host has any.
   void FailFlow(const CopyId& id, const Error& cause);
 

@@ -168,11 +168,29 @@ void SentCoflow::SpillFlow(SentFlow& flow) {
     if (HasTemporaryCopy(flow)) ReserveCopy(flow);
     ExtendCopy(flow, flow.GetSize());
   }
-  if (!payload) return;
-  flow.is_in_memory = false;
+  if (payload) SetSpilledSource(flow, std::move(payload));
+}
+
+void SentCoflow::SetSpilledSource(SentFlow& flow, PayloadRef payload) {
+  if (std::exchange(flow.is_in_memory, false))
+    sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
   flow.is_spilled = true;
-  sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
   flow.SetPayload(std::move(payload));
+}
+
+void SentCoflow::ReplaceTemporaryCopy(SentFlow& flow) {
+  if (!flow.is_spilled && !(flow.is_in_memory && flow.is_copy_pending)) return;
+  PayloadRef payload = sender_.find_received_payload_(GetKey(), flow.GetAttempt());
+  if (!payload) return;
+  SetSpilledSource(flow, std::move(payload));
+  CancelCopy(flow);
+  flow.is_copy_pending = false;
+  sender_.copies_.EraseCopy(flow.GetCopyId());
+}
+
+void SentCoflow::CancelCopy(const SentFlow& flow) {
+  sender_.copy_writer_.CancelCopy(flow.GetCopyId());
+  sender_.copies_.CancelReservation(flow.GetCopyId());
 }
 
 void SentCoflow::ReserveCopy(SentFlow& flow) {
@@ -572,8 +590,7 @@ void SentCoflow::AnswerRequests(SentFlow& flow, const NodeReply& reply) {
 void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy) {
   AnswerRequests(flow, reply);
   if (flow.is_in_memory) sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
-  sender_.copy_writer_.CancelCopy(flow.GetCopyId());
-  sender_.copies_.CancelReservation(flow.GetCopyId());
+  CancelCopy(flow);
   EraseMovedCopies(flow);
   if (!keeps_copy || HasTemporaryCopy(flow)) sender_.copies_.EraseCopy(flow.GetCopyId());
   if (MonitorsReceivers()) sender_.receiver_monitor_.RemoveHost(flow.GetReceiver());

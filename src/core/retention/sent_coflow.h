@@ -93,6 +93,8 @@ class SentCoflow final : public OutboundGroup {
   // Makes the copy cover at least `granted_size` bytes.
   void ExtendCopy(SentFlow& flow, uint64_t granted_size);
   void HandleCopyEnd(SentFlow& flow);
+  // Makes the received bytes of a local flow its source, so that it takes its space only once.
+  void ReplaceTemporaryCopy(SentFlow& flow);
   // Calls SpillFlow for the next `remaining_count` flows at most, and subtracts their number.
   // Returns true after the last flow.
   bool SpillFlows(size_t& remaining_count);
@@ -130,13 +132,16 @@ class SentCoflow final : public OutboundGroup {
   void ConfirmCopy(SentFlow& flow);
   // Whether this host has synced a second copy.
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
-  // Whether only SpillFlow copies the flow on this host. That copy ends with the Send.
+  // Whether only SpillFlow copies the flow on this host. That copy ends with the Send at the
+  // latest.
   [[nodiscard]] bool HasTemporaryCopy(const SentFlow& flow) const {
     return spec.recomputable || flow.GetReceiver() == services_.options.host;
   }
   // If memory is short, replaces a source in memory with the same bytes on this host's disk, or
   // starts to write them.
   void SpillFlow(SentFlow& flow);
+  void SetSpilledSource(SentFlow& flow, PayloadRef payload);
+  void CancelCopy(const SentFlow& flow);
   // The flows of another coflow ask for their results soon enough.
   [[nodiscard]] bool MonitorsReceivers() const { return IsBulk(spec) || spec.finish_late; }
   // Fails the Sends that use the present source, and starts the queued ones.

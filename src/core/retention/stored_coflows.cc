@@ -68,7 +68,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       sender_(ports, log_, timing_, follower_, lead_, copies_,
               std::bind_front(&StoredCoflows::FindReceivedPayload, this)),
       receiver_({ports, transmitter_, peers_, log_, facts_, timing_, announcer_, follower_, sinks_,
-                 inventory_, receipts_, repairer_, scrubber_}) {
+                 inventory_, receipts_, repairer_, scrubber_,
+                 std::bind_front(&Sender::HandleLocalFlowStored, &sender_)}) {
   ReplayLog();
   witness_.HandleMembership();
   facts_.Start();
