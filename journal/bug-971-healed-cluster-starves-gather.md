@@ -14,4 +14,4 @@ counted all six as new, weighted by the expired mean, so the port took its uplin
 
 **Cost.** None was measured: simulated `racks` gathers have the same results on six seeds.
 
-**Tests.** `UplinkMonitorTest.ProbeWithoutAQueueDoesNotRestoreAnExpiredSlowdown` and `OldLossesDoNotIncreaseTheSlowdown` fail without the fix. Script: `status/healed_cluster_starves_gather`.
+**Tests.** `SharedLinkTest.ProbeWithoutAQueueDoesNotRestoreAnExpiredSlowdown` and `OldLossesDoNotIncreaseTheSlowdown` fail without the fix. Script: `status/healed_cluster_starves_gather`.

@@ -93,6 +93,22 @@ TEST_F(CapacityTest, SlowPathWithAnUnsteadyRateIsMeasured) {
   EXPECT_GT(named_count, 30);
 }
 
+TEST_F(CapacityTest, QueueOfCrossTrafficIsNotTakenForTheBaseRoundTrip) {
+  Start({.host_count = kSenderCount + 2,
+         .fabric = {.link_mbps = 1000, .ingress_mbps = 100, .ignores_dscp = true}});
+  OfferFanIns(60, 17ms, 40'000);
+  // Another program sends 45 Mbit/s through the same port for 2 s.
+  for (int index = 0; index < 8000; ++index) {
+    cluster->GetQueue().Schedule(cluster->GetTime() + index * 250us, [this] {
+      cluster->GetFabric().ChargeControlDatagram(kSenderCount + 1, 0, 1300);
+    });
+  }
+  OfferFanIns(240, 17ms, 40'000);
+  // The port passes 36 of the 59 coflows of each second.
+  EXPECT_GT(CountComplete(OfferFanIns(118, 17ms, 40'000)), 2 * 36 * 0.7);
+  EXPECT_NEAR(GetHost(0).GetMetrics().ingress_capacity_bytes_per_second * 8e-6, 100, 10);
+}
+
 // A token bucket before host 0 passes `policer_mbps`, and drops the excess without a queue.
 class PolicerTest : public CapacityTest {
  protected:

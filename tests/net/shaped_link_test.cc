@@ -42,7 +42,9 @@ TEST(ShapedLinkTest, EgressPortOrdersByQueueAndDropsTheTail) {
   CommitOneDatagramPerQueue(sender);
   EXPECT_EQ(sender.link->GetCounters().link_datagrams_sent, 1);
   EXPECT_EQ(sender.link->GetCounters().link_egress_port_drops, 4);
+  EXPECT_TRUE(sender.link->HasQueuedDatagrams(kQueryQueue));
   for (Time timeout = Clock::now(); timeout != kNever;) timeout = sender.link->Flush(timeout);
+  EXPECT_FALSE(sender.link->HasQueuedDatagrams(kQueryQueue));
   EXPECT_THAT(receiver.TakeSequences(4), ElementsAre(0, 3, 2, 1));
 }
 

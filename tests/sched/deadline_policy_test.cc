@@ -150,5 +150,18 @@ TEST(DeadlinePolicyTest, ShortJobPastItsDecisionDeadlineIsStillAdmitted) {
   EXPECT_FALSE(jobs[0].propose_demotion);
 }
 
+TEST(DeadlinePolicyTest, OverloadedUplinkLimitsOnlyTheWorkThatIsDueSoon) {
+  constexpr CoflowSpec kGather{.timeout = kBulkTimeout};
+  constexpr PortUser kUser{.query_load = 0.1, .query_weight_per_second = 100};
+  std::array jobs{MakeJob(kGather, 1s, 10ms, 10ms), MakeJob(kGather, 12s, 10ms, 10ms)};
+  for (PortJob& job : jobs) {
+    job.user = &kUser;
+    job.uplink_overload_level = 2;
+  }
+  Plan(jobs);
+  EXPECT_TRUE(jobs[0].propose_demotion);
+  EXPECT_FALSE(jobs[1].propose_demotion);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -25,6 +25,8 @@ class RetryLimiter {
   [[nodiscard]] bool IsUnreachable(HostId peer) const;
   // The last Pong of `peer` was late, or the next is overdue.
   [[nodiscard]] bool IsCongested(HostId peer) const;
+  // The largest recent delay of a Pong from `peer`, or the usual one of other peers.
+  [[nodiscard]] Duration GetLag(HostId peer) const;
 
  private:
   friend class Retry;
@@ -68,7 +70,6 @@ class RetryLimiter {
   void Serve(HostId peer, Window& window);
   void SendPing(HostId peer, Window& window);
   void RecordLag(HostId peer, Window& window, Duration sample);
-  [[nodiscard]] Duration GetLag(HostId peer) const;
   // How much longer than usual to wait for an answer.
   [[nodiscard]] Duration GetLagAllowance(HostId peer, Urgency urgency) const;
   Duration DrawBackoff(HostId peer, Urgency urgency, int attempt_count);

@@ -9,7 +9,8 @@
 namespace coflow {
 namespace {
 
-// A Ping that is unanswered for this many retransmission timeouts starts a search.
+// A search starts after a silence of this many timeouts. They include the peer's recent lag, since
+// probes would only slow an overloaded peer further.
 constexpr int kTimeoutsBeforeSearch = 4;
 // A port is left once the candidates have delivered this many more probes than it has.
 constexpr int kMinProbeDeficit = 3;
@@ -30,13 +31,16 @@ Duration SourcePortSelector::GetRoundInterval() const {
   return transmitter_.GetRtt().GetRetransmissionTimeout() / 2;
 }
 
-Duration SourcePortSelector::GetSearchDelay() const {
-  return kTimeoutsBeforeSearch * transmitter_.GetRtt().GetRetransmissionTimeout();
+Duration SourcePortSelector::GetSearchDelay(HostId peer) const {
+  return kTimeoutsBeforeSearch * (transmitter_.GetRtt().GetRetransmissionTimeout() +
+                                  peers_.GetRetryLimiter().GetLag(peer) + services_.socket_delay);
 }
 
 void SourcePortSelector::NoteUnansweredPing(HostId peer, Time ping_time) {
-  const Duration silence_time = services_.now - ping_time;
-  if (silence_time < GetSearchDelay() ||
+  // If only the path to the peer has failed, the peer is the one that hears nothing.
+  const Duration silence_time =
+      services_.now - std::max(ping_time, peers_.GetLastDatagramTime(peer));
+  if (silence_time < GetSearchDelay(peer) ||
       (peers_.GetBootId(peer) != 0 && !peers_.HasCapability(peer, Capability::kSourcePorts))) {
     return;
   }
@@ -52,7 +56,7 @@ void SourcePortSelector::RunSearchRound(HostId peer, Test& test) {
   if (test.unanswered_count == kMaxUnansweredRoundCount) {
     transmitter_.SetSourcePort(peer, 0);
   } else if (++test.unanswered_count < kMaxUnansweredRoundCount && peers_.GetBootId(peer) != 0) {
-    test.timer.Set(services_.now + GetSearchDelay() * (1 << (test.unanswered_count - 1)));
+    test.timer.Set(services_.now + GetSearchDelay(peer) * (1 << (test.unanswered_count - 1)));
   }
   test.round = test.round % kMinTestRoundCount + 1;
   SendProbes(peer, test, test.round);
@@ -162,7 +166,10 @@ void SourcePortSelector::HandleProbe(HostId peer, const PortProbeFrame& frame) {
       test.timer.Set(services_.now + GetRoundInterval());
     }
   }
-  if (frame.round > 0 && std::exchange(test.peer_round, frame.round) != frame.round)
+  // If this host reads its socket that late, the peer has only taken it for silent.
+  const bool is_behind = services_.socket_delay >
+                         kTimeoutsBeforeSearch * transmitter_.GetRtt().GetRetransmissionTimeout();
+  if (frame.round > 0 && std::exchange(test.peer_round, frame.round) != frame.round && !is_behind)
     SendProbes(peer, test, /*round=*/0);
 }
 

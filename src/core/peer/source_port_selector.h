@@ -20,11 +20,12 @@ class Peers;
 
 class SourcePortSelector {
  public:
-  SourcePortSelector(NodeServices& services, Transmitter& transmitter, const Peers& peers)
+  SourcePortSelector(NodeServices& services, Transmitter& transmitter, Peers& peers)
       : services_(services), transmitter_(transmitter), peers_(peers) {}
 
-  // Call with each Ping to a peer that has answered none since `ping_time`. A slow or dead peer
-  // gets only single rounds, at intervals that double.
+  // Call with each Ping to a peer that has answered none since `ping_time`. A search starts only
+  // if the peer is silent for much longer than it has lagged, and its rounds are ever further
+  // apart.
   void NoteUnansweredPing(HostId peer, Time ping_time);
   void NotePong(HostId peer);
   // The path from `peer` loses some of its datagrams.
@@ -68,7 +69,7 @@ class SourcePortSelector {
 
   Test& GetTest(HostId peer) { return tests_.try_emplace(peer, *this, peer).first->second; }
   [[nodiscard]] Duration GetRoundInterval() const;
-  [[nodiscard]] Duration GetSearchDelay() const;
+  [[nodiscard]] Duration GetSearchDelay(HostId peer) const;
   void StartTest(Test& test, Symptom symptom);
   void RunSearchRound(HostId peer, Test& test);
   void RunRound(HostId peer);
@@ -79,7 +80,7 @@ class SourcePortSelector {
 
   NodeServices& services_;
   Transmitter& transmitter_;
-  const Peers& peers_;
+  Peers& peers_;
   std::unordered_map<HostId, Test> tests_;
   Time loss_test_time_ = Time::min();  // Of the last one, with any peer.
   Duration loss_test_interval_{};

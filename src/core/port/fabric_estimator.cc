@@ -225,7 +225,8 @@ std::optional<RateSample> FabricEstimator::FindBusySample(const QueueProbeFrame&
     if (frame.side == PortSide::kEgress) return std::nullopt;
     sample = {current.passed_bytes - frame.byte_count, current.time - current.sent_time};
   }
-  if (current.queue_delay < ComputeWireTime(min_spacing_bytes_, std::max(sample.GetMbps(), 1e-3)))
+  if (current.queue_delay <
+      ComputeWireTime(min_spacing_bytes_ * 3 / 4, std::max(sample.GetMbps(), 1e-3)))
     return std::nullopt;
   // A pause ends with a burst of late responses, so the rate must be below the link's as well.
   sample.has_long_queue = is_same_queue &&

@@ -113,7 +113,7 @@ class FabricEstimator {
   Transmitter& transmitter_;
   const Peers& peers_;
   const CpuMeter& cpu_;
-  const uint64_t min_spacing_bytes_;  // Of probes. It is also the shortest queue that counts.
+  const uint64_t min_spacing_bytes_;  // Of probes. A queue counts if it holds most of that.
   uint64_t received_bytes_ = 0;
   HostId last_sender_ = kUnknownHost;
 
