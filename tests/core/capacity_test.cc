@@ -166,6 +166,18 @@ TEST_P(RandomLossTest, IsNotTakenForCongestion) {
 INSTANTIATE_TEST_SUITE_P(Shares, RandomLossTest,
                          testing::Values(std::pair(0.01, 0), std::pair(0.2, 15)));
 
+TEST_F(CapacityTest, FlappingSendersAreNotTakenForAPolicer) {
+  Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});
+  cluster->GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
+    return datagram.source == 0 || datagram.source > 3 ||
+           cluster->GetTime().time_since_epoch() % 100ms < 50ms;
+  });
+  for (int index = 0; index < 200; ++index) {
+    OfferFanIns(1, 10ms, 10'000);
+    ASSERT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
+  }
+}
+
 TEST_F(CapacityTest, SlowHostsAreNotTakenForCongestion) {
   Start({.host_count = kSenderCount + 1,
          .fabric = {.link_mbps = 1000},

@@ -74,8 +74,10 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
     ++services_.metrics.replayed_datagrams;
     return false;
   }
+  // The first gap holds what the peer has sent to earlier incarnations of this host.
+  if (skipped_count != 0 && std::cmp_not_equal(skipped_count, origin.sequence))
+    HandleSequenceGap(origin.peer, skipped_count);
   entry.last_datagram_time = services_.now;
-  if (skipped_count != 0) HandleSequenceGap(origin.peer, skipped_count);
   if (entry.has_failed_disk) {
     ProbePeer(origin.peer, kDiskNoticeInterval);  // The Pong shows a recovery.
   } else {
@@ -95,9 +97,13 @@ void Peers::HandleSequenceGap(HostId peer, int64_t skipped_count) {
   // The envelope's counter jumps to the next epoch when a key is used up.
   constexpr int64_t kMaxSkippedCount = 1 << 16;
   if (skipped_count > kMaxSkippedCount || port_selector_.IsTesting(peer)) return;
-  missing_count_ += std::max<int64_t>(skipped_count, -1);
+  // A gap after a longer silence is an outage of that peer, or a loss at some earlier time.
+  constexpr Duration kMaxSilence = 20ms;
+  const Peer& entry = GetPeer(peer);
+  if (skipped_count < 0 || services_.now < entry.last_datagram_time + kMaxSilence)
+    missing_count_ += std::max<int64_t>(skipped_count, -1);
   if (skipped_count > 0 &&
-      GetPeer(peer).window.HasFrequentGaps(services_.now, port_selector_.GetLastProbeTime(peer))) {
+      entry.window.HasFrequentGaps(services_.now, port_selector_.GetLastProbeTime(peer))) {
     port_selector_.NoteLosses(peer);
   }
 }

@@ -9,13 +9,14 @@ bool LossLimit::Interval::IsLossy() const {
   return lost_count > tuning.ignored_loss_share * received_count + tuning.ignored_loss_count;
 }
 
-// Datagrams that were only overtaken count as missing until they arrive, so only a new maximum is
-// a loss.
+// Datagrams that were only overtaken count as missing until they arrive, so only a rise above the
+// recent maximum is a loss.
 void LossLimit::EndInterval(Time now, int64_t missing_count) {
   current_.delivered.time = now - std::exchange(start_time_, now);
   current_.lost_count =
       static_cast<double>(std::max<int64_t>(missing_count - max_missing_count_, 0));
-  max_missing_count_ = std::max(max_missing_count_, missing_count);
+  max_missing_count_ =
+      missing_count + std::max<int64_t>(max_missing_count_ - missing_count, 0) * 7 / 8;
   previous_ = std::exchange(last_, std::exchange(current_, {}));
 }
 
@@ -31,8 +32,11 @@ void LossLimit::Update(Time now, bool has_other_cause, double link_mbps) {
     if (previous_.IsLossy() && delivered.time < 3 * tuning.loss_interval)
       StartTrial(delivered.GetMbps());
   } else if (mbps_) {
-    *mbps_ *= 1 + increase_;
-    increase_ = std::min(increase_ * increase_growth_, tuning.max_gain - 1);
+    for (auto count = last_.delivered.time / tuning.loss_interval; count > 0 && *mbps_ < link_mbps;
+         --count) {
+      *mbps_ *= 1 + increase_;
+      increase_ = std::min(increase_ * increase_growth_, tuning.max_gain - 1);
+    }
     if (*mbps_ >= link_mbps) mbps_.reset();
   }
 }
