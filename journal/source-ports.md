@@ -27,6 +27,8 @@ A host that its peer knows by a NAT's address never changes its port, since a re
 ## What went wrong
 
 - With one probe for each Ping, paths that failed in both directions cost two gathers of 500 ms, since a lead sends few Pings. The first five rounds now follow each other at doubling intervals.
+- Searching after four retransmission timeouts sent probes to hosts that were only overloaded. In a simulated overload of every CPU, 1 to 4 of about 240 coflows completed, against 18 to 22 in 0.6.0. The search now
+  waits for four times the peer's recent lag, needs a silence of all its datagrams, and gets no response from a host that is behind: 13 to 21.
 - With the candidates in turn, a pair whose own ports alone worked never returned to them: one round in seven passed, too few for a decision and too many for the fallback. Every second probe now tests the best candidate so far.
 - A test that ended at the first 16 rounds with under three losses missed a path that lost 15%. Each lost probe now adds 16 rounds.
 - With an interval for each peer, 10% random loss started so many tests that a simulated `fanin` had 10.1 datagrams a flow instead of 8.2. The interval now belongs to the host, and doubles after each test that changes nothing.
