@@ -65,8 +65,10 @@ double RequestScheduler::ComputePortLoad() const {
 }
 
 bool RequestScheduler::IsCpuLimited() const {
-  return ingress_.GetCapacity().GetBottleneck(ComputeReplyWork(services_, GetMeanSize())) ==
-         Bottleneck::kCpu;
+  const PortWork work = ComputeReplyWork(services_, GetMeanSize());
+  const PortCapacity& capacity = ingress_.GetCapacity();
+  return capacity.GetBottleneck(work) == Bottleneck::kCpu ||
+         capacity.GetCpuPacingTime(work) > capacity.GetTime(work);
 }
 
 Duration RequestScheduler::ComputeSpread() const {
@@ -146,7 +148,11 @@ void RequestScheduler::SendFirstRequests(Duration network_deviation) {
       std::min<double>(2 * size.Get(2), DivideBudget(ComputeWindowSize() / 2, GetSampleSize())));
   const Duration other_time =
       ingress_.GetPlannedTime() - ingress_.GetPortTime(EstimateWork(table_.GetSize()));
-  if (other_time > Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share))
+  // A burst of replies would keep a slow CPU from reading the requests of other leads.
+  const Duration cpu_time = ingress_.GetCapacity().GetCpuPacingTime(
+      ComputeReplyWork(services_, GetMeanSize()) * table_.GetSize());
+  if (other_time > Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share) ||
+      (cpu_time > kGatherTuning.health.min_outlier_delay && IsCpuLimited()))
     return RequestSampleOnContendedPort(room);
   const uint32_t share = DivideBudget(room, order_.size());
   if (share >= (size.IsStable() ? 1 : kGatherTuning.requests.grant_factor) * size.Get()) {
@@ -190,8 +196,7 @@ Time RequestScheduler::ComputeReleaseTime() const {
       needs_early_release ? Duration::zero()
                           : timeout - 2 * history_.GetTailHandlerTime().value_or(timeout / 3);
   return request_.deadline - timeout +
-         std::min(std::max(hold_time, Scale(timeout, kGatherTuning.requests.min_hold_share)),
-                  Scale(timeout, kGatherTuning.requests.max_hold_share));
+         std::max(hold_time, Scale(timeout, kGatherTuning.requests.min_hold_share));
 }
 
 void RequestScheduler::ReleaseHeldRequests() {
