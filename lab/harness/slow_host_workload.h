@@ -118,8 +118,8 @@ class SlowHostWorkload {
     const uint64_t width = (load_.mean_width + 1) / 2 + sampler.DrawIndex(load_.mean_width | 1);
     while (query.shard_ids.size() < width) {
       const double position = sampler.DrawUniform(0, cumulative_weights_.back());
-      const auto id = static_cast<uint32_t>(std::ranges::lower_bound(cumulative_weights_, position) -
-                                            cumulative_weights_.begin());
+      const auto id = static_cast<uint32_t>(
+          std::ranges::lower_bound(cumulative_weights_, position) - cumulative_weights_.begin());
       if (std::ranges::count(query.shard_ids, id) == 0) query.shard_ids.push_back(id);
     }
     return query;

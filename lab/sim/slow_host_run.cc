@@ -118,9 +118,9 @@ class SlowHostRun {
   }
   void StartQuery(HostId lead) {
     SimulatedHost& host = cluster_.GetHost(lead);
-    const Query& query = queries_.emplace_back(Query{
-        workload_.DrawQuery(sampler_),
-        fault_.CountsGather(lead, cluster_.GetTime() - Time(kFaultStart), load_.host_count)});
+    const Query& query = queries_.emplace_back(
+        Query{workload_.DrawQuery(sampler_),
+              fault_.CountsGather(lead, cluster_.GetTime() - Time(kFaultStart), load_.host_count)});
     if (!host.IsRunning()) return;
     GatherRequest request{.service = kMatrixService,
                           .id = queries_.size() - 1,

@@ -212,6 +212,13 @@ enum class CallProgress : uint8_t {
   kRepeated,  // The reply that follows had been sent before the retry arrived.
 };
 
+// What a call that has failed has cost its host.
+enum class FailedRun : uint8_t {
+  kNone,      // No handler has worked on it, or the host lacks Capability::kHostHealth.
+  kReturned,  // The handler has returned the error.
+  kCrashed,   // The handler's process has died.
+};
+
 // Sender to lead: the response for a call that has no reply.
 struct CallProgressFrame {
   CoflowKey key = 0;
@@ -220,7 +227,7 @@ struct CallProgressFrame {
   ErrorCode error_code = ErrorCode::kInternal;  // These two are present only for kFailed.
   Bytes error_message;
   bool is_port_uncontended = false;  // For kQueued: the reply waits for no other coflow.
-  bool has_crashed = false;          // For kFailed: the handler's process died with the call.
+  FailedRun run = FailedRun::kNone;  // For kFailed.
   uint32_t remaining_time_us = 0;    // For kRunning and kWaiting: few such calls need longer.
   bool is_acknowledgement = false;   // For those two and kQueued: no retry has asked for the frame.
 
@@ -233,13 +240,13 @@ struct CallProgressFrame {
       if (Codec::kIsDecoder || is_acknowledgement)
         SerializeTrailingFields(codec, is_acknowledgement);
     }
-    if (progress == CallProgress::kFailed && (Codec::kIsDecoder || has_crashed))
-      SerializeTrailingFields(codec, has_crashed);
+    if (progress == CallProgress::kFailed && (Codec::kIsDecoder || run != FailedRun::kNone))
+      SerializeTrailingFields(codec, run);
     if ((progress == CallProgress::kRunning || progress == CallProgress::kWaiting) &&
         (Codec::kIsDecoder || remaining_time_us > 0 || is_acknowledgement)) {
       SerializeTrailingFields(codec, remaining_time_us, is_acknowledgement);
     }
-    codec.Require(progress <= CallProgress::kRepeated &&
+    codec.Require(progress <= CallProgress::kRepeated && run <= FailedRun::kCrashed &&
                   error_code >= ErrorCode::kInvalidArgument && error_code <= ErrorCode::kInternal &&
                   error_message.size() <= kMaxShardErrorBytes);
   }
@@ -311,7 +318,8 @@ struct OutlierRecord {
   std::optional<uint64_t> service;  // A hash of its owner and name. Absent for the whole host.
   // The one lead that says so. Absent if the host itself does, or leads in three racks.
   std::optional<HostId> witness;
-  uint16_t age_ms = 0;    // Of the evidence, at the frame's `sent_time`.
+  uint16_t age_ms = 0;       // Of the evidence, at the frame's `sent_time`.
+  uint16_t lifetime_ms = 0;  // The age at which it expires.
   uint16_t delay_ms = 0;  // By how much it is late; 0 if it does not answer, or only with errors.
 
   template <typename Codec>
@@ -319,7 +327,7 @@ struct OutlierRecord {
     bool has_service = service.has_value();
     bool has_witness = witness.has_value();
     SerializeFlags(codec, has_service, has_witness);
-    codec(host, age_ms, delay_ms);
+    codec(host, age_ms, lifetime_ms, delay_ms);
     if (has_service) codec(Fixed64{service ? *service : service.emplace()});
     if (has_witness) codec(witness ? *witness : witness.emplace());
   }
@@ -328,7 +336,7 @@ struct OutlierRecord {
 inline constexpr size_t kMaxOutlierRecordCount = 64;
 // Upper bounds on the encoded sizes of an OutlierFrame without records, and of a record.
 inline constexpr size_t kMaxOutlierHeaderBytes = 14;
-inline constexpr size_t kMaxOutlierRecordBytes = 20;
+inline constexpr size_t kMaxOutlierRecordBytes = 24;
 
 // Any host to any other, in a datagram that is sent anyway: a part of its OutlierTable.
 struct OutlierFrame {

@@ -114,6 +114,9 @@ int main(int argc, char** argv) try {
   app.add_flag("--aligned", load.has_aligned_replicas, "Every shard lists the zones in one order");
   app.add_option("--utilization", load.utilization, "Of the workers")->check(CLI::PositiveNumber);
   app.add_option("--handler-ms", flags.handler_ms, "The mean")->check(CLI::PositiveNumber);
+  app.add_option("--width", load.mean_width, "The mean shard count of a gather")
+      ->check(CLI::Range(1, 40));
+  app.add_option("--workers", load.worker_count, "Of each host")->check(CLI::Range(1, 64));
   app.add_option("--reply-bytes", load.reply_bytes)->check(CLI::Range(20, 1 << 20));
   app.add_option("--seed", load.seed);
   app.add_flag("--counters", flags.prints_counters, "Print the simulated nodes' counters");

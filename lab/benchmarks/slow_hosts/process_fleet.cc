@@ -74,7 +74,8 @@ class ProcessFleet::Host {
                                {.thread_count = fleet_.load_.worker_count})
                        .has_value());
     }
-    if (fleet_.workload_.IsLead(id_)) ScheduleQuery(std::max(shared_.load_start_time, Clock::now()));
+    if (fleet_.workload_.IsLead(id_))
+      ScheduleQuery(std::max(shared_.load_start_time, Clock::now()));
     while (true) pause();
   }
 
@@ -197,9 +198,11 @@ SlowHostResult ProcessFleet::RunFault(const HostFault& fault) {
         SetFault(fault, host, false);
     }
     if (phase == fault.phase_count) break;
-    for (const HostId host : fault.ListVictims(phase, load_.host_count)) SetFault(fault, host, true);
+    for (const HostId host : fault.ListVictims(phase, load_.host_count))
+      SetFault(fault, host, true);
   }
-  std::this_thread::sleep_until(start_time + fault.duration + HostFault::kAftermath + kLongestTimeout);
+  std::this_thread::sleep_until(start_time + fault.duration + HostFault::kAftermath +
+                                kLongestTimeout);
   const uint64_t end_sample = shared_->sample_count;
   COFLOW_CHECK(end_sample - first_sample < kSampleCount);
   SlowHostResult result;

@@ -10,6 +10,15 @@
 
 namespace coflow {
 
+// Why a shard is retried. The value is the number of tokens that such a retry leaves in the budget
+// for those with better reasons.
+enum class RetryReason : uint8_t {
+  kLongSilence = 0,  // It has waited for a round of its gather.
+  kSilence = 8,      // Its host owes a response.
+  kLastCall = 16,    // It is known to run, but nearly all others have ended.
+  kGuess = 32,       // Its silence is no sign of a loss, but losses have been frequent.
+};
+
 // For retries. Silence does not prove a loss, since a starved host is silent too. So first requests
 // fill the budget only slowly and by half, and proven losses quickly.
 class RetryBudget {
@@ -21,9 +30,8 @@ class RetryBudget {
     token_count_ = std::max(token_count_, kCapacity / 4);
     AddTokens(kGatherTuning.recovery.retries_per_loss, kCapacity);
   }
-  // Each reason to doubt a loss keeps a retry from a further quarter of the budget.
-  bool TryTakeToken(int doubt_count) {
-    if (token_count_ < 1 + doubt_count * kCapacity / 4) return false;
+  bool TryTakeToken(RetryReason reason) {
+    if (token_count_ < 1 + static_cast<int>(reason)) return false;
     --token_count_;
     return true;
   }

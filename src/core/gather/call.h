@@ -78,7 +78,7 @@ struct Call {
   uint8_t retry_count = 0;
   bool is_declinable = false;  // These two are those of the RequestBody.
   bool is_failover = false;
-  bool has_crashed = false;         // See CallProgressFrame.
+  FailedRun failed_run = FailedRun::kNone;
   Time ack_time = kNever;           // When it is acknowledged, unless its reply has left by then.
   Time response_time;               // When the lead was last sent a response.
   Time pause_expiry = Time::min();  // Until then the gather's caller counts as paused.

@@ -73,7 +73,7 @@ void CallServer::Retire(RequestHandle handle) {
 void CallServer::FailCalls(const std::vector<Call*>& calls, std::string_view reason) {
   for (Call* call : calls) {
     const bool has_run = call->state == CallState::kRunning;
-    call->has_crashed = has_run;
+    if (has_run) call->failed_run = FailedRun::kCrashed;
     FailCall(*call, {ErrorCode::kUnavailable,
                      fmt::format("{} on host {}", reason, services_.options.host)});
     // The service's next process may take a call that no handler has seen.
@@ -229,7 +229,8 @@ void CallServer::RespondToRetry(Call& call) {
     ReportQueuedReply(call);
     if (call.grant.size == 0) return;
   } else if (call.state == CallState::kAnnounced) {
-    if (++call.retry_count >= 2 && call.payload->GetSize() > kMaxSmallReplyBytes) ports_.GetPeers().CheckPathMtu(lead);
+    if (++call.retry_count >= 2 && call.payload->GetSize() > kMaxSmallReplyBytes)
+      ports_.GetPeers().CheckPathMtu(lead);
     // A lead that gets this frame before any reply has lost one.
     if (ports_.GetPeers().HasCapability(lead, Capability::kHostHealth))
       transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kRepeated});
@@ -546,6 +547,7 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   Call& call = *answered_call;
   SetPayload(call, nullptr);
   if (services_.now >= call.deadline) return FinishCall(call, CallState::kCancelled);
+  if (!answer.is_declined) call.failed_run = FailedRun::kReturned;
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) {
     if (IsTruncatedStatus(reply.error().message)) {
@@ -596,7 +598,7 @@ void CallServer::FailCall(Call& call, const Error& error) {
 void CallServer::Respond(Call& call) {
   if (call.state == CallState::kFailed) {
     SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes(),
-              call.has_crashed);
+              call.failed_run);
   } else if (call.HasReply() && call.payload->GetSize() >= call.min_announced_size) {
     SendReply(call);
   }
@@ -633,13 +635,12 @@ void CallServer::SendReply(Call& call) {
   message.Announce(call.grant);
 }
 
-void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message,
-                           bool has_crashed) {
+void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message, FailedRun run) {
   ++services_.metrics.call_errors_sent;
   const size_t size = std::min({message.size(), kMaxShardErrorBytes,
                                 transmitter_.GetMaxPlaintextSize(lead) - kMaxErrorHeaderBytes});
   CallProgressFrame frame{key.first, key.second, CallProgress::kFailed, code, message.first(size)};
-  frame.has_crashed = has_crashed;
+  frame.run = run;
   transmitter_.Post(lead, frame);
 }
 

@@ -113,7 +113,8 @@ class CallServer {
   void Respond(Call& call);
   void RespondToRetry(Call& call);
   void SendReply(Call& call);
-  void SendError(HostId lead, CallKey key, ErrorCode code, Bytes message, bool has_crashed = false);
+  void SendError(HostId lead, CallKey key, ErrorCode code, Bytes message,
+                 FailedRun run = FailedRun::kNone);
 
   Ports& ports_;
   NodeServices& services_;

@@ -221,7 +221,6 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     shard.receiver.reset();
   }
   shard.optional_wait = std::min(frame.optional_wait_us, frame.handler_time_us) * 1us;
-  shard.response_delay = services_.now - shard.start_time - frame.queue_time_us * 1us;
   shard.handler_time = frame.handler_time_us * 1us;
   shard.announcement_time = services_.now;
   const Duration handler_time = GetCallTime(frame);
@@ -322,7 +321,6 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   table_.SetState(shard, result ? ShardState::kDelivered : ShardState::kFailed);
   table_.ReleaseReservation(shard, /*has_arrived=*/false);
   shard.receiver.reset();
-  if (!result) shard.response_delay = services_.now - shard.start_time;
   if (!result) shard.lateness = std::max(services_.now - shard.GetDueTime({}), Duration::zero());
   last_shard_ = &shard;
   if (result) {

@@ -13,9 +13,8 @@ struct GatherTuning {
   struct Requests {
     // On a contended port, the sample's requests grant this share of the timeout in port time.
     double sample_timeout_share = 0.001;
-    // The other requests are held for between these two shares of the timeout.
+    // The other requests are held for at least this share of the timeout.
     double min_hold_share = 0.01;
-    double max_hold_share = 1;
     // The port is contended if other coflows need it for this share of the gather's timeout...
     double contended_timeout_share = 0.005;
     // ...and busy if all coflows together need it for this share.
@@ -85,7 +84,9 @@ struct GatherTuning {
 
   // OutlierTable and its sources; journal/outlier-table.md.
   struct Health {
-    Duration outlier_lifetime = 600ms;  // Of an entry that nothing confirms.
+    // Unless it is confirmed, an entry lasts four times as long as its trouble has, within these.
+    Duration min_outlier_lifetime = 60ms;
+    Duration max_outlier_lifetime = 600ms;
     Duration min_outlier_delay = 4ms;
     // A host reports itself when more than this share of about this many calls were late.
     double max_late_share = 0.15;
@@ -162,12 +163,6 @@ struct GatherTuning {
     double safe_reply_delay_count = 1.3;
     double success_exponent = 4;
     double min_success_share = 0.02;
-    // A gather with this multiple of the queue's mean work must fit in less time: the first share
-    // of it, less this many reply delays, but at least the second share.
-    double large_job_factor = 3;
-    double large_job_time_share = 0.8;
-    int large_job_delay_count = 5;
-    double min_large_job_time_share = 0.55;
   } plan;
 };
 

@@ -51,7 +51,7 @@ void HostProber::AccuseSilentHosts() {
     const Probe& probe = probes_.at(host);
     if (!probe.are_others_timely || probe.start_time > ping_time) continue;
     // The Pong of a host that is known to be late may still come.
-    const Duration delay = outliers_.Find({host}).value_or(Outlier{}).delay;
+    const Duration delay = outliers_.FindRecentDelay({host}).value_or(kNoAnswer);
     const bool may_answer = services_.now < probe.start_time + timeout + 2 * delay;
     outliers_.Accuse({host}, may_answer ? delay : kNoAnswer);
   }

@@ -37,9 +37,14 @@ bool LossRecovery::IsInTail() const {
   return timer_.GetAnnouncementCount() + kRetriesPerRound >= table_.GetSize();
 }
 
-bool LossRecovery::IsSilenceExpected(const Shard& shard, const ResponseTimeouts& timeouts) const {
-  if (shard.IsKnownToRun()) return !IsInTail() && !has_lost_reply_;
-  return shard.OwesAcknowledgement() && services_.now < GetAckDueTime(shard, timeouts);
+RetryReason LossRecovery::GetRetryReason(const Shard& shard,
+                                         const ResponseTimeouts& timeouts) const {
+  using enum RetryReason;
+  // A host that has ignored a retry too is more likely slow or dead than unlucky.
+  if (shard.timeout_count > 0) return kGuess;
+  if (shard.IsKnownToRun()) return IsInTail() || has_lost_reply_ ? kLastCall : kGuess;
+  return shard.OwesAcknowledgement() && services_.now < GetAckDueTime(shard, timeouts) ? kGuess
+                                                                                       : kSilence;
 }
 
 // The hosts of the group are as likely to be fast as any other, so this needs no token. It is
@@ -69,7 +74,7 @@ Time LossRecovery::CheckShards() {
     const Time retry_time = ComputeRetryTime(shard, timeouts);
     if (retry_time > now) {
       next_time = std::min(next_time, retry_time);
-    } else if (model_.retry_budget.TryTakeToken(1 + IsSilenceExpected(shard, timeouts))) {
+    } else if (model_.retry_budget.TryTakeToken(GetRetryReason(shard, timeouts))) {
       Retry(shard);
     } else {
       lacks_tokens_ = true;
@@ -101,7 +106,8 @@ void LossRecovery::RunRound(std::vector<Shard*>& shards) {
     });
     Shard& shard = **next;
     shards.erase(next);
-    if (model_.retry_budget.TryTakeToken(shard.IsKnownToRun()) ||
+    if (model_.retry_budget.TryTakeToken(shard.IsKnownToRun() ? RetryReason::kLastCall
+                                                              : RetryReason::kLongSilence) ||
         services_.now >= shard.GetDueTime({}) + kOverdraftDelay) {
       Retry(shard);
     }

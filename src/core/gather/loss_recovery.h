@@ -39,9 +39,8 @@ class LossRecovery {
   [[nodiscard]] Time ComputeRetryTime(const Shard& shard, ResponseTimeouts timeouts) const;
   // The wait after which a shard takes part in the rounds, and their interval.
   [[nodiscard]] Duration ComputeRoundInterval(Time start_time) const;
-  // Whether the shard's silence is no sign of a loss by itself: its host has said that the call
-  // runs while others do too, or will soon say so.
-  [[nodiscard]] bool IsSilenceExpected(const Shard& shard, const ResponseTimeouts& timeouts) const;
+  [[nodiscard]] RetryReason GetRetryReason(const Shard& shard,
+                                           const ResponseTimeouts& timeouts) const;
   // Returns true if it has asked the shard directly, because its relay is silent.
   bool TryBypassRelay(Shard& shard);
   void RunRound(std::vector<Shard*>& shards);

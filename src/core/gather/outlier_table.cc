@@ -8,6 +8,8 @@ constexpr size_t kMaxEntryCount = 8192;
 constexpr int kSendCount = 12;
 // Each frame also repeats this many entries, for the hosts that were idle when those changed.
 constexpr size_t kRepeatedEntryCount = 4;
+constexpr Duration kMinLifetime = kGatherTuning.health.min_outlier_lifetime;
+constexpr Duration kMaxLifetime = kGatherTuning.health.max_outlier_lifetime;
 
 uint16_t ConvertToMilliseconds(Duration time) {
   return std::min<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(time).count(), UINT16_MAX);
@@ -18,8 +20,12 @@ uint16_t ConvertToMilliseconds(Duration time) {
 // Hosts have no rack label yet, so each counts as a rack of its own.
 OutlierTable::Rack OutlierTable::GetRack(HostId host) { return host; }
 
-bool OutlierTable::IsLive(Time evidence_time) const {
-  return evidence_time > services_.now - kOutlierLifetime;
+bool OutlierTable::IsRecent(Time time) const { return time > services_.now - kMaxLifetime; }
+
+Duration OutlierTable::ComputeLifetime(const Entry& entry, Time time) {
+  // Trouble that returns within twice its lifetime has not ended.
+  if (entry.GetTime() < time - 2 * entry.lifetime) return kMinLifetime;
+  return std::clamp(entry.lifetime + 4 * (time - entry.GetTime()), kMinLifetime, kMaxLifetime);
 }
 
 OutlierTable::Entry* OutlierTable::FindOrInsert(const OutlierKey& key) {
@@ -31,9 +37,15 @@ std::optional<Outlier> OutlierTable::Find(const OutlierKey& key) const {
   if (entries_.empty()) return std::nullopt;
   const auto found = entries_.find(key);
   if (found == entries_.end()) return std::nullopt;
-  const Time time = std::max(found->second.shared_time, found->second.own_time);
-  if (!IsLive(time)) return std::nullopt;
-  return Outlier{services_.now - time, found->second.delay};
+  const Entry& entry = found->second;
+  if (entry.GetTime() <= services_.now - entry.lifetime) return std::nullopt;
+  return Outlier{services_.now - entry.GetTime(), entry.lifetime, entry.delay};
+}
+
+std::optional<Duration> OutlierTable::FindRecentDelay(const OutlierKey& key) const {
+  const auto found = entries_.find(key);
+  if (found == entries_.end() || !IsRecent(found->second.GetTime())) return std::nullopt;
+  return found->second.delay;
 }
 
 bool OutlierTable::AreMostHostsLate() const {
@@ -48,44 +60,57 @@ size_t OutlierTable::CountOutliers() const {
 void OutlierTable::ReportSelf(std::optional<ServiceKey> service, Duration delay) {
   const OutlierKey key{services_.options.host, service};
   Entry* entry = FindOrInsert(key);
-  if (entry == nullptr) return;
-  if (entry->shared_time > services_.now - kOutlierConfirmationInterval && delay <= 2 * entry->delay)
+  const Time now = services_.now;
+  if (entry == nullptr ||
+      (entry->shared_time > now - entry->GetConfirmationInterval() && delay <= 2 * entry->delay)) {
     return;
+  }
   ++services_.metrics.outlier_reports;
-  MergeSharedEvidence(*entry, {key, std::nullopt, services_.now, delay});
+  // A long delay shows that the trouble has lasted.
+  const Duration lifetime = std::clamp(2 * delay, ComputeLifetime(*entry, now), kMaxLifetime);
+  MergeSharedEvidence(*entry, {key, std::nullopt, now, lifetime, delay});
+}
+
+void OutlierTable::ReportRestart(ServiceKey service) {
+  const OutlierKey key{services_.options.host, service};
+  if (Entry* entry = FindOrInsert(key)) {
+    MergeSharedEvidence(*entry, {key, std::nullopt, services_.now, kMaxLifetime,
+                                 kGatherTuning.health.min_outlier_delay});
+  }
 }
 
 void OutlierTable::Accuse(const OutlierKey& key, Duration delay) {
   Entry* entry = FindOrInsert(key);
   if (entry == nullptr) return;
+  const Time now = services_.now;
   // One word is enough to correct the delay of a shared entry, but does not prolong it.
-  if (IsLive(entry->shared_time) && delay > 2 * entry->delay)
-    MergeSharedEvidence(*entry, {key, std::nullopt, entry->shared_time, delay});
-  if (entry->shared_time > services_.now - kOutlierConfirmationInterval) return;
-  if (IsLive(std::exchange(entry->accusation_time, services_.now)) || IsLive(entry->shared_time)) {
-    entry->delay = IsLive(entry->own_time) && delay != kNoAnswer
-                       ? std::max(delay, entry->delay - entry->delay / 8)
-                       : delay;
-    entry->own_time = services_.now;
+  if (IsShared(*entry) && delay > 2 * entry->delay)
+    MergeSharedEvidence(*entry, {key, std::nullopt, entry->shared_time, entry->lifetime, delay});
+  if (entry->shared_time > now - entry->GetConfirmationInterval()) return;
+  if (IsRecent(std::exchange(entry->accusation_time, now)) || IsShared(*entry)) {
+    entry->delay = Find(key) && delay != kNoAnswer ? std::max(delay, entry->delay * 7 / 8) : delay;
+    entry->lifetime = ComputeLifetime(*entry, now);
+    entry->own_time = now;
   }
-  MergeWitness(*entry, {key, services_.options.host, services_.now, delay});
+  MergeWitness(*entry, {key, services_.options.host, now, kMaxLifetime, delay});
 }
 
 void OutlierTable::MergeSharedEvidence(Entry& entry, const Evidence& evidence) {
   // Copies of one record have somewhat different times, since each hop rounds its age up.
-  const Duration tolerance = kOutlierConfirmationInterval / 2;
+  const Duration tolerance = entry.GetConfirmationInterval() / 2;
   const bool is_newer = evidence.time - tolerance > entry.shared_time;
   const bool is_worse =
       evidence.time + tolerance > entry.shared_time && evidence.delay > 2 * entry.delay;
   if (!is_newer && !is_worse) return;
   entry.shared_time = std::max(entry.shared_time, evidence.time);
+  entry.lifetime = evidence.lifetime;
   entry.delay = evidence.delay;
   QueueUpdate(evidence);
 }
 
 void OutlierTable::MergeWitness(Entry& entry, const Evidence& evidence) {
   const auto counts = [&](Time time) {
-    return IsLive(time) && time - kOutlierConfirmationInterval / 2 > entry.shared_time;
+    return IsRecent(time) && time - entry.GetConfirmationInterval() / 2 > entry.shared_time;
   };
   // An outlier sees everyone else late.
   if (!counts(evidence.time) || Find({*evidence.witness})) return;
@@ -95,9 +120,11 @@ void OutlierTable::MergeWitness(Entry& entry, const Evidence& evidence) {
     slot = std::ranges::min_element(entry.witnesses, {}, &Witness::time);
     if (counts(slot->time)) {
       const Time time = std::max({evidence.time, entry.witnesses[0].time, entry.witnesses[1].time});
-      return MergeSharedEvidence(entry, {evidence.key, std::nullopt, time, evidence.delay});
+      return MergeSharedEvidence(
+          entry, {evidence.key, std::nullopt, time, ComputeLifetime(entry, time), evidence.delay});
     }
-  } else if (evidence.time - kOutlierConfirmationInterval < slot->time) {
+  } else if (counts(slot->time) &&
+             evidence.time < slot->time + Scale(kMaxLifetime, kOutlierConfirmationShare)) {
     return;
   }
   *slot = {rack, evidence.time};
@@ -117,8 +144,10 @@ void OutlierTable::HandleFrame(HostId peer, const OutlierFrame& frame) {
     const Evidence evidence{{record.host, record.service},
                             record.witness,
                             *sent_time - record.age_ms * 1ms,
+                            std::min<Duration>(record.lifetime_ms * 1ms, kMaxLifetime),
                             record.delay_ms * 1ms};
-    Entry* entry = IsLive(evidence.time) ? FindOrInsert(evidence.key) : nullptr;
+    if (evidence.time + evidence.lifetime <= services_.now) continue;
+    Entry* entry = FindOrInsert(evidence.key);
     if (entry == nullptr) continue;
     evidence.witness ? MergeWitness(*entry, evidence) : MergeSharedEvidence(*entry, evidence);
   }
@@ -127,6 +156,7 @@ void OutlierTable::HandleFrame(HostId peer, const OutlierFrame& frame) {
 void OutlierTable::AppendRecord(const Evidence& evidence) {
   frame_.records.push_back({evidence.key.host, evidence.key.service, evidence.witness,
                             ConvertToMilliseconds(services_.now - evidence.time),
+                            ConvertToMilliseconds(evidence.lifetime),
                             ConvertToMilliseconds(evidence.delay)});
 }
 
@@ -136,10 +166,11 @@ void OutlierTable::AppendUpdates(size_t max_count) {
     updates_.pop_front();
     const Evidence& evidence = update.evidence;
     const auto found = entries_.find(evidence.key);
-    if (found == entries_.end() || !IsLive(evidence.time)) continue;
+    if (found == entries_.end() || evidence.time + evidence.lifetime <= services_.now) continue;
     const Time shared_time = found->second.shared_time;
-    if (evidence.witness ? shared_time >= evidence.time
-                         : shared_time > evidence.time + kOutlierConfirmationInterval / 2) {
+    if (evidence.witness
+            ? shared_time >= evidence.time
+            : shared_time > evidence.time + found->second.GetConfirmationInterval() / 2) {
       continue;
     }
     AppendRecord(evidence);
@@ -151,12 +182,13 @@ void OutlierTable::AppendNextEntries(size_t max_count) {
   auto next = entries_.lower_bound(next_key_);
   for (; max_count > 0 && next != entries_.end(); --max_count) {
     const auto& [key, entry] = *next;
-    if (IsLive(entry.shared_time)) {
-      AppendRecord({key, std::nullopt, entry.shared_time, entry.delay});
+    if (IsShared(entry)) {
+      AppendRecord({key, std::nullopt, entry.shared_time, entry.lifetime, entry.delay});
       pass_late_host_count_ += !key.service && entry.delay != kNoAnswer;
     }
-    const bool is_needed = IsLive(std::max({entry.shared_time, entry.accusation_time,
-                                            entry.witnesses[0].time, entry.witnesses[1].time}));
+    const bool is_needed =
+        IsRecent(std::max({entry.GetTime() + entry.lifetime, entry.accusation_time,
+                           entry.witnesses[0].time, entry.witnesses[1].time}));
     next = is_needed ? std::next(next) : entries_.erase(next);
   }
   if (next == entries_.end()) late_host_count_ = std::exchange(pass_late_host_count_, 0);

@@ -3,7 +3,8 @@
 // A lead calls a given host too rarely to know its state, so the table is shared: its changes ride
 // on datagrams that are sent anyway. An entry applies to every lead once its host has reported it,
 // or leads in three racks have. Each record has the time of its evidence, which a hop can only make
-// older, so an entry expires unless it is confirmed. See journal/outlier-table.md.
+// older, so an entry expires unless it is confirmed. A first one is brief, since its evidence may
+// be chance, and the other replicas may not bear the load for long. See journal/outlier-table.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -32,14 +33,16 @@ struct OutlierKey {
   }
 };
 
-inline constexpr Duration kOutlierLifetime = kGatherTuning.health.outlier_lifetime;
-// Evidence that is at least this much newer than an entry confirms it.
-inline constexpr Duration kOutlierConfirmationInterval = kOutlierLifetime / 5;
+// Evidence that is newer than an entry by this share of its lifetime confirms it.
+inline constexpr double kOutlierConfirmationShare = 0.2;
 // The delay of an outlier that does not answer, or only with errors.
 inline constexpr Duration kNoAnswer{};
 
 struct Outlier {
-  Duration age{};    // Of the newest evidence; less than kOutlierLifetime.
+  [[nodiscard]] double GetProgress() const { return 1.0 * age / lifetime; }
+
+  Duration age{};  // Of the newest evidence; less than `lifetime`.
+  Duration lifetime{};
   Duration delay{};  // By how much it is late, or kNoAnswer.
 };
 
@@ -49,10 +52,15 @@ class OutlierTable {
 
   // This host, or its `service`, is late by `delay`.
   void ReportSelf(std::optional<ServiceKey> service, Duration delay);
+  // The same for a `service` that has restarted, so that it gets its turns back gradually.
+  void ReportRestart(ServiceKey service);
   // This lead has seen that of another host. Its own second such word makes an outlier for itself.
   void Accuse(const OutlierKey& key, Duration delay);
 
   [[nodiscard]] std::optional<Outlier> Find(const OutlierKey& key) const;
+  // The delay of an entry, even of a brief one, until the longest lifetime after its evidence. It
+  // is for the decisions that move no load to other replicas.
+  [[nodiscard]] std::optional<Duration> FindRecentDelay(const OutlierKey& key) const;
   // If this is true, lateness is no fault of single hosts.
   [[nodiscard]] bool AreMostHostsLate() const;
   [[nodiscard]] size_t CountOutliers() const;
@@ -68,19 +76,26 @@ class OutlierTable {
     Rack rack;
     Time time;
   };
-  struct Entry {
-    Time shared_time = Time::min();
-    Time own_time = Time::min();         // Of this lead's last word, if that was not its first.
-    Time accusation_time = Time::min();  // Of this lead's last word.
-    Duration delay{};
-    // A third one makes the entry shared.
-    std::array<Witness, 2> witnesses{{{0, Time::min()}, {0, Time::min()}}};
-  };
   struct Evidence {
     OutlierKey key;
     std::optional<HostId> witness;
     Time time;
+    Duration lifetime{};
     Duration delay{};
+  };
+  struct Entry {
+    [[nodiscard]] Time GetTime() const { return std::max(shared_time, own_time); }
+    [[nodiscard]] Duration GetConfirmationInterval() const {
+      return Scale(lifetime, kOutlierConfirmationShare);
+    }
+
+    Time shared_time = Time::min();
+    Time own_time = Time::min();         // Of this lead's last word, if that was not its first.
+    Time accusation_time = Time::min();  // Of this lead's last word.
+    Duration lifetime{};
+    Duration delay{};
+    // A third one makes the entry shared.
+    std::array<Witness, 2> witnesses{{{0, Time::min()}, {0, Time::min()}}};
   };
   struct Update {
     Evidence evidence;
@@ -88,7 +103,13 @@ class OutlierTable {
   };
 
   [[nodiscard]] static Rack GetRack(HostId host);
-  [[nodiscard]] bool IsLive(Time evidence_time) const;
+  // Whether evidence from `time` still counts toward that of further leads or of a relapse.
+  [[nodiscard]] bool IsRecent(Time time) const;
+  [[nodiscard]] bool IsShared(const Entry& entry) const {
+    return entry.shared_time > services_.now - entry.lifetime;
+  }
+  // The lifetime for new evidence from `time`.
+  [[nodiscard]] static Duration ComputeLifetime(const Entry& entry, Time time);
   // Null if the table is full.
   Entry* FindOrInsert(const OutlierKey& key);
   // Queues `evidence` for other hosts if it is new to this one.

@@ -26,17 +26,19 @@ uint32_t ReplicaSelector::TakeOffset(ServiceKey service, const ReplicaList& firs
 
 ReplicaSelector::Standing ReplicaSelector::GetStanding(const SelectionTerms& terms, HostId host) {
   if (prober_.IsSilent(host)) return {kSilentShare};
-  Standing standing{.age = kOutlierLifetime};
+  Standing standing{.progress = 1, .age = Duration::max()};
   for (const OutlierKey& key : {OutlierKey{host}, OutlierKey{host, terms.service}}) {
     const std::optional<Outlier> outlier = outliers_.Find(key);
     if (!outlier) continue;
     const bool answers = outlier->delay != kNoAnswer;
     if (answers && (outlier->delay < terms.queue_time || outliers_.AreMostHostsLate())) continue;
     // Gathers that can recover from a late call try the host first.
-    const double progress = std::max(2.0 * outlier->age / kOutlierLifetime - 1, 0.0);
-    const double share = std::max(std::pow(progress, terms.has_spare_time ? 2 : 8),
+    const double ramp = std::max(2 * outlier->GetProgress() - 1, 0.0);
+    const double share = std::max(std::pow(ramp, terms.has_spare_time ? 2 : 8),
                                   answers ? kLateShare : kNoAnswerShare);
-    standing = {std::min(standing.turn_share, share), std::min(standing.age, outlier->age)};
+    standing = {std::min(standing.turn_share, share),
+                std::min(standing.progress, outlier->GetProgress()),
+                std::min(standing.age, outlier->age)};
   }
   return standing;
 }
@@ -51,7 +53,7 @@ ReplicaSelector::Standings ReplicaSelector::ListStandings(const SelectionTerms& 
     Standing& oldest = *std::ranges::max_element(standings, {}, [](const Standing& standing) {
       return standing.turn_share < 1 ? standing.age : Duration::min();
     });
-    if (oldest.age <= kOutlierConfirmationInterval) break;
+    if (oldest.progress <= kOutlierConfirmationShare) break;
     oldest.turn_share = 1;
   }
   return standings;
@@ -59,8 +61,8 @@ ReplicaSelector::Standings ReplicaSelector::ListStandings(const SelectionTerms& 
 
 void ReplicaSelector::ProbeSkippedHost(HostId host) {
   const std::optional<Outlier> outlier = outliers_.Find({host});
-  if (outlier ? outlier->age >= kOutlierLifetime / 4 &&
-                    peers_.GetLastPongTime(host) < services_.now - kOutlierLifetime / 8
+  if (outlier ? outlier->GetProgress() > kOutlierConfirmationShare &&
+                    peers_.GetLastPongTime(host) < services_.now - outlier->lifetime / 8
               : prober_.IsAwaited(host) || peers_.HasShutDown(host)) {
     prober_.ProbeHost(host, /*are_others_timely=*/outlier.has_value());
   }
@@ -95,16 +97,15 @@ std::optional<uint8_t> ReplicaSelector::Select(const SelectionTerms& terms,
 }
 
 Duration ReplicaSelector::GetDelay(ServiceKey service, HostId host) const {
-  return outliers_.Find({host}).value_or(Outlier{}).delay +
-         outliers_.Find({host, service}).value_or(Outlier{}).delay;
+  return outliers_.FindRecentDelay({host}).value_or(kNoAnswer) +
+         outliers_.FindRecentDelay({host, service}).value_or(kNoAnswer);
 }
 
 Duration ReplicaSelector::GetRelayPenalty(HostId host) {
   if (prober_.IsSilent(host)) return 4 * kRelayLossLifetime;
-  if (const std::optional<Outlier> outlier = outliers_.Find({host})) {
-    return kRelayLossLifetime + (outlier->delay == kNoAnswer
-                                     ? 2 * kRelayLossLifetime
-                                     : std::min(outlier->delay, kRelayLossLifetime));
+  if (const std::optional<Duration> delay = outliers_.FindRecentDelay({host})) {
+    return kRelayLossLifetime +
+           (*delay == kNoAnswer ? 2 * kRelayLossLifetime : std::min(*delay, kRelayLossLifetime));
   }
   const auto found = relay_loss_times_.find(host);
   if (found == relay_loss_times_.end()) return {};

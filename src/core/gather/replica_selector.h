@@ -18,8 +18,8 @@ static_assert(kMaxReplicaCount <= 8);
 // What the choice of a replica depends on in one gather.
 struct SelectionTerms {
   ServiceKey service = 0;
-  // The mean wait for a worker on the service's healthy hosts. An outlier that is less late than
-  // that is needed, since the others have no spare capacity.
+  // The mean wait for a worker on the service's healthy hosts. An outlier that is less late
+  // than that is needed, since the others have no spare capacity.
   Duration queue_time{};
   // Whether the gather has time for a second call, if a returning outlier is still late.
   bool has_spare_time = true;
@@ -62,10 +62,11 @@ class ReplicaSelector {
 
  private:
   struct Standing {
-    // The share of its turns that the host keeps beside a healthy replica. It is never 0, so that it
-    // also orders the replicas of a shard that has only outliers.
+    // The share of its turns that the host keeps beside a healthy replica. It is never 0, so that
+    // it also orders the replicas of a shard that has only outliers.
     double turn_share = 1;
-    Duration age{};  // Of the newest evidence against it.
+    double progress = 0;  // Of its youngest entry; see Outlier.
+    Duration age{};
   };
   using Standings = absl::InlinedVector<Standing, kMaxReplicaCount>;
 

@@ -105,11 +105,13 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
   const ReplicaSet replica = table_.GetReplicaSet(shard, host);
   const ErrorCode code = frame.error_code;
   shard.failed_replicas |= replica;
-  if (frame.has_crashed) shard.crashed_replicas |= replica;
+  if (frame.run == FailedRun::kCrashed) shard.crashed_replicas |= replica;
   if (!IsReplicaSpecific(code)) return false;
   if (host != shard.host) return true;
   FailoverBudget& budget = history_.GetFailoverBudget();
-  if (shard.has_failed_over) budget.RecordFailover(/*has_succeeded=*/false);
+  // A call that no handler has run adds no load elsewhere, so it needs no token.
+  const bool has_run = frame.run != FailedRun::kNone;
+  if (has_run && shard.has_failed_over) budget.RecordFailover(/*has_succeeded=*/false);
   // In a rolling restart, the replicas that were stopping earlier have returned by now.
   if ((code == ErrorCode::kUnavailable || code == ErrorCode::kNotFound) &&
       !table_.HasReplicaOutside(shard, shard.failed_replicas) &&
@@ -119,11 +121,12 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
   if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
   // Only one tier of a tree fails over for each call, so that their failovers add up and do not
   // multiply.
-  if (request_.is_failover || !budget.HasToken() || !TrySwitchHost(shard, shard.failed_replicas)) {
+  if ((has_run && (request_.is_failover || !budget.HasToken())) ||
+      !TrySwitchHost(shard, shard.failed_replicas)) {
     ++services_.metrics.failovers_refused;
     return false;
   }
-  shard.has_failed_over = true;
+  shard.has_failed_over |= has_run;
   ++services_.metrics.requests_failed_over;
   return true;
 }
@@ -136,7 +139,9 @@ void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
       host != shard.first_host && services_.now - shard.first_start_time >
                                       2 * shard.handler_time + model_.delays.GetOutlierDelay();
   overtaken_count_ += has_overtaken && host == shard.hedge_host;
-  if (has_overtaken || shard.failed_replicas != 0) ReportLoser(shard, shard.first_host);
+  if (has_overtaken ||
+      ((shard.failed_replicas | shard.rejecting_replicas) != 0 && host != shard.first_host))
+    ReportLoser(shard, shard.first_host);
   if (host != shard.first_host &&
       !shard.HasResponded(table_.GetReplicaSet(shard, shard.first_host)) &&
       !model_.outliers.Find({shard.first_host})) {

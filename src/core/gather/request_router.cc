@@ -63,8 +63,13 @@ void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& pa
                            RequestTimes times) {
   const CoflowKey key = frame.gather.GetKey();
   const Bytes bytes = std::exchange(frame.body->payload, {});
-  const uint64_t unscheduled_size =
+  uint64_t unscheduled_size =
       std::min<uint64_t>(bytes.size(), kGatherTuning.requests.unscheduled_request_bytes);
+  // A host that has granted further bytes probably has the first ones, and grants what it lacks.
+  if (const auto* message = sender_.Find(key, peer, GetRequestFlowId(frame));
+      message != nullptr && message->GetSentSize() > unscheduled_size) {
+    unscheduled_size = 0;
+  }
   frame.body->offer = {bytes.size(), ComputeChecksum(bytes), unscheduled_size};
   ports_.GetTransmitter().SendWithPayload(peer, kControlQueue, frame, {});
   sender_

@@ -52,6 +52,12 @@ class RequestRouter {
   void Forward(const RequestFrame& frame, PayloadRef payload, RequestTimes times);
   void Forward(const GatherStatusFrame& frame);
   void DemoteUploads(CoflowKey key) { sender_.MergeStatus(key, Status::kDemoted); }
+  // Whether the payload of a frame to `peer`, whose first target was `shard_index`, waits at this
+  // host's port.
+  [[nodiscard]] bool IsUploadQueued(CoflowKey key, HostId peer, uint16_t shard_index) const {
+    const auto* message = sender_.Find(key, peer, kFirstRequestFlowId + shard_index);
+    return message != nullptr && message->GetState() == OutboundTransferState::kQueued;
+  }
   // Stops sending the payloads of a gather before its deadline.
   void StopUploads(CoflowKey key);
   // Frees the oldest relayed payloads if that gives the quota room for `size` more bytes.

@@ -55,6 +55,9 @@ class RequestScheduler {
   // True if a reply that is this much later than its grant misses the port time reserved for it.
   [[nodiscard]] bool IsSlowHandler(Duration handler_time) const;
   [[nodiscard]] Duration GetUploadTime() const { return writer_.GetUploadTime(); }
+  [[nodiscard]] bool IsUploadQueued(const Shard& shard) const {
+    return writer_.IsUploadQueued(shard);
+  }
   [[nodiscard]] const ReplySample& GetSample() const { return sample_; }
 
  private:

@@ -44,6 +44,10 @@ class RequestWriter {
   [[nodiscard]] size_t GetRelayGroupSize() const { return relay_group_size_; }
   // How long the payloads of all requests take to reach their senders, if they span datagrams.
   [[nodiscard]] Duration GetUploadTime() const { return upload_time_; }
+  [[nodiscard]] bool IsUploadQueued(const Shard& shard) const {
+    return upload_time_ > Duration::zero() &&
+           router_.IsUploadQueued(id_.GetKey(), shard.relays[0], shard.group_index);
+  }
 
  private:
   // How many of `targets`, from the first on, can share a frame.

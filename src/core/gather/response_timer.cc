@@ -10,13 +10,13 @@ constexpr const GatherTuning::Recovery& kRecovery = kGatherTuning.recovery;
 }  // namespace
 
 // An acknowledgement is a datagram more, so only calls that are unusually long need one, as long as
-// a retry after that delay can be in time. If most calls will need one anyway, it comes at once.
+// a retry after that delay can be in time. If calls take much of the timeout, it comes at once.
 Duration ChooseAckDelay(const LatencyEstimator& handler_time, Duration timeout) {
-  const Duration long_time = handler_time.GetBound(kRecovery.hedge_deviation_count);
-  const Duration max_delay = std::min((timeout - long_time) / 4, kRecovery.max_retry_interval / 2);
-  const Duration delay = std::min(std::max(long_time, timeout / 32), max_delay);
-  return std::max(max_delay > handler_time.GetMean() ? delay : Duration::zero(),
-                  2 * kRecovery.min_response_timeout);
+  constexpr Duration kMinDelay = 2 * kRecovery.min_response_timeout;
+  if (5 * handler_time.GetMean() > timeout) return kMinDelay;
+  const Duration long_time = std::max(handler_time.GetBound(kRecovery.retry_deviation_count),
+                                      std::min(timeout / 32, kRecovery.max_retry_interval / 2));
+  return std::max(std::min(long_time, (timeout - handler_time.GetMean()) / 2), kMinDelay);
 }
 
 ResponseTimer::ResponseTimer(Ports& ports, const GatherRequest& request, const Demand& demand,

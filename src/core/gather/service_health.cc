@@ -40,21 +40,23 @@ bool ServiceHealth::IsStalled() const {
 
 bool ServiceHealth::CheckStall() {
   if (!IsStalled()) return false;
-  outliers_.ReportSelf(key_, kNoAnswer);
+  outliers_.ReportSelf(key_, services_.now - *busy_time_);
   return true;
 }
 
 void ServiceHealth::RecordAnswer(Duration run_time, bool was_cancelled) {
   last_run_time_ = run_time;
   // A call as slow as the last overtaken one may only have lacked a hedge.
-  if (!was_cancelled && run_time < overtaken_time_) overtaken_share_ -= overtaken_share_ / kHealth.lateness_window;
+  if (!was_cancelled && run_time < overtaken_time_)
+    overtaken_share_ -= overtaken_share_ / kHealth.lateness_window;
 }
 
 bool ServiceHealth::RecordRivalAnswer(Duration run_time, Duration rival_time) {
   if (run_time < 2 * rival_time + kGatherTuning.recovery.min_response_timeout) return false;
   overtaken_time_ = run_time;
   overtaken_share_ += (1 - overtaken_share_) / kHealth.lateness_window;
-  if (overtaken_share_ > kHealth.max_late_share) outliers_.ReportSelf(key_, std::max(run_time, last_run_time_) - rival_time);
+  if (overtaken_share_ > kHealth.max_late_share)
+    outliers_.ReportSelf(key_, std::max(run_time, last_run_time_) - rival_time);
   return true;
 }
 

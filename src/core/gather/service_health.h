@@ -44,8 +44,8 @@ class ServiceHealth {
   Duration expected_time_{};
   std::optional<Duration> max_gap_;  // The longest recent such period.
   Duration last_run_time_{};
-  double overtaken_share_ = 0;       // A moving average over the calls.
-  Duration overtaken_time_{};        // The run time of the last call that was overtaken.
+  double overtaken_share_ = 0;  // A moving average over the calls.
+  Duration overtaken_time_{};   // The run time of the last call that was overtaken.
 };
 
 }  // namespace coflow

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
@@ -37,8 +36,7 @@ Result<> ServiceTable::Register(RequestHandle handle, uint32_t uid, ServeRequest
       services_by_name_
           .try_emplace({uid, request.service}, services_, changed_services_, outliers_, key)
           .first;
-  if (ended_services_.erase(key) > 0)
-    outliers_.ReportSelf(key, kGatherTuning.health.min_outlier_delay);
+  if (ended_services_.erase(key) > 0) outliers_.ReportRestart(key);
   Service& service = position->second->second;
   service.pool.Register(handle, std::move(request));
   service.RequestPoll();

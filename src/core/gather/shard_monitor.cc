@@ -88,10 +88,7 @@ void ShardMonitor::RepeatRequest(Shard& shard) {
 }
 
 bool ShardMonitor::IsBacklogged(const Shard& shard) const {
-  return shard.is_silent ||
-         (shard.OwesAcknowledgement() &&
-          (services_.now > shard.GetDueTime(ack_delay_) + model_.delays.GetUsualDelay() ||
-           table_.GetHostDelay(shard) > Duration::zero()));
+  return shard.OwesAcknowledgement() && table_.IsOnOutlier(shard);
 }
 
 void ShardMonitor::CheckShards() {
@@ -100,6 +97,9 @@ void ShardMonitor::CheckShards() {
     // A transfer recovers lost bytes itself, unless its sender has lost the reply.
     if (shard.state == ShardState::kReceiving && !shard.receiver->IsStalled())
       shard.wait_time = now + kGatherTuning.recovery.max_retry_interval / 10;
+    // Nor is a request overdue while it waits at this host's own port.
+    if (shard.state == ShardState::kAwaited && scheduler_.IsUploadQueued(shard))
+      shard.delivery_time = std::max(shard.delivery_time, now);
   }
   const Time straggler_time = stragglers_.CheckShards();
   check_time_ = std::max(std::min(straggler_time, losses_.CheckShards()),

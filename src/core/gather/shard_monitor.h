@@ -35,8 +35,8 @@ class ShardMonitor {
 
   // A response time that few requests exceed.
   [[nodiscard]] Duration ComputeResponseBound() const { return timer_.ComputeResponseBound(); }
-  // Whether the shard's host has yet to read a request that it should have answered. A further
-  // frame would only lengthen its queue.
+  // Whether the shard's host is an outlier that has not shown that it has read the request. A
+  // further frame would only lengthen its queue.
   [[nodiscard]] bool IsBacklogged(const Shard& shard) const;
   // True if the last check found a shard whose host is silent.
   [[nodiscard]] bool HasSilentShards() const { return stragglers_.GetSilentCount() > 0; }

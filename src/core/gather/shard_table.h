@@ -78,13 +78,13 @@ struct Shard {
   ReplicaSet crashed_replicas = 0;     // Those that may have died of it.
   HostId hedge_host = kUnknownHost;
   bool is_hedged = false;
-  bool has_failed_over = false;   // After an error.
-  bool has_had_loss = false;      // A retry has proven one, so its lateness is no fault of a host.
+  bool has_failed_over = false;    // After a handler's error.
+  bool has_had_loss = false;       // A retry has proven one, so its lateness is no fault of a host.
   bool is_relay_bypassed = false;  // It was asked directly, because its group was silent.
-  bool expects_ack = false;       // `host` and its relay know RequestBody::ack_delay_us.
-  bool is_silent = false;         // `host` has owed a response for the silence timeout.
-  bool is_transfer_slow = false;  // Another replica's reply may replace the arriving one.
-  bool is_dropped = false;        // The gather does not count on its reply.
+  bool expects_ack = false;        // `host` and its relay know RequestBody::ack_delay_us.
+  bool is_silent = false;          // `host` has owed a response for the silence timeout.
+  bool is_transfer_slow = false;   // Another replica's reply may replace the arriving one.
+  bool is_dropped = false;         // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
   bool has_second_pass = false;  // Replicas that had failed have been asked again.
   bool is_relayed = false;       // The first grant went through another host.
@@ -99,13 +99,11 @@ struct Shard {
   Duration lateness{};            // Of the announcement, after GetDueTime.
   Time progress_time;             // Of the last new bytes or CallProgressFrame.
   Time first_start_time;          // When `first_host` was sent the body.
-  Time retry_time = kNever;                // When `host` was sent the first retry that it has not answered.
+  Time retry_time = kNever;       // When `host` was sent the first retry that it has not answered.
   Time expected_end_time;         // Of the call, as `host` has estimated it.
   Time announcement_time;
-  Time wait_time;        // When the wait for a response, or for more bytes, began.
-  PortWork reservation;  // At the ingress port, for granted bytes that have not arrived.
-  // From the request to its response, less the wait that the workers' plan chose.
-  Duration response_delay{};
+  Time wait_time;                // When the wait for a response, or for more bytes, began.
+  PortWork reservation;          // At the ingress port, for granted bytes that have not arrived.
   uint64_t failed_checksum = 0;  // Of the last `mixed_reply_count` replies.
   Duration optional_wait{};      // See ReplyFrame.
   Duration handler_time{};

@@ -7,6 +7,8 @@ namespace {
 constexpr uint32_t kSampleHedgeCount = 2;
 // A transfer is slow if it takes this multiple of the time of the others, for each byte.
 constexpr double kSlowTransferFactor = 8;
+// Only the choice of replicas needs a Ping at once. An only replica gets this long to respond.
+constexpr Duration kProbeDelay = kGatherTuning.recovery.max_retry_interval / 2;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ bool StragglerMonitor::RecordAnnouncement(const Shard& shard, HostId host) {
     if (is_late && own_delay > limit)
       model_.outliers.Accuse({group_delay ? host : shard.GetRelay()}, own_delay);
   }
-  return is_late || table_.IsAvoided(host);
+  return is_late || model_.selector.IsOutlier(table_.GetServiceKey(), host);
 }
 
 void StragglerMonitor::RecordTransfer(const Shard& shard) {
@@ -76,9 +78,10 @@ Time StragglerMonitor::CheckSilence(Shard& shard, Duration ack_delay) {
   const Time silence_time = ComputeSilenceTime(shard, ack_delay);
   if (silence_time > services_.GetReadTime()) return silence_time;
   shard.is_silent = true;
-  model_.prober.ProbeHost(shard.host, AreOthersTimely());
+  if (table_.HasOtherReplica(shard) || services_.now >= silence_time + kProbeDelay)
+    model_.prober.ProbeHost(shard.host, AreOthersTimely());
   if (switcher_.TryLeaveHost(shard, /*is_silent=*/true)) return kNever;
-  return services_.now + kGatherTuning.recovery.max_retry_interval / 2;
+  return services_.now + kProbeDelay;
 }
 
 Time StragglerMonitor::CheckLateness(Shard& shard, const ResponseTimeouts& timeouts,

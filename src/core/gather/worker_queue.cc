@@ -165,7 +165,6 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
          .user = &user_loads_.GetUser(call.spec.owner_uid)});
     planned_calls_.push_back(entry.call);
   }
-  RejectLargeJobsEarly();
   RunMooreHodgson(jobs_);
 
   Duration finish{};
@@ -189,32 +188,6 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
   // Even if the workers make no progress, the calls fit until then.
   plan_timer_.Set(now +
                   std::clamp<Duration>(min_slack, kGatherTuning.plan.min_worker_plan_expiry, 1s));
-}
-
-// A queue that is exactly full turns any surprise into a rejection at its head, of a cheap gather
-// that other hosts have already answered. So large gathers make room before that is necessary.
-void WorkerQueue::RejectLargeJobsEarly() {
-  const auto compute_size = [](const DeadlineJob& job) { return job.work.count() / job.weight; };
-  double total_size = 0;
-  for (const DeadlineJob& job : jobs_) total_size += compute_size(job);
-  // Another user's flood must not make a light user's gathers count as large.
-  const PortUser* heaviest_user = std::ranges::max(jobs_, {}, [](const DeadlineJob& job) {
-                                    return job.user->recent_service / job.user->share_weight;
-                                  }).user;
-  strict_jobs_ = jobs_;
-  for (DeadlineJob& job : strict_jobs_) {
-    job.is_evictable &=
-        compute_size(job) * jobs_.size() > kGatherTuning.plan.large_job_factor * total_size &&
-        job.user == heaviest_user;
-    job.time_left =
-        std::max({job.work, Scale(job.time_left, kGatherTuning.plan.min_large_job_time_share),
-                  Scale(job.time_left, kGatherTuning.plan.large_job_time_share) -
-                      kGatherTuning.plan.large_job_delay_count * reply_delay_});
-  }
-  RunMooreHodgson(strict_jobs_);
-  for (size_t index = 0; index < jobs_.size(); ++index) {
-    if (strict_jobs_[index].is_rejected) jobs_[index].time_left = kNoTimeLeft;
-  }
 }
 
 std::vector<CoflowId> WorkerQueue::ListCompetitors(uint32_t uid) const {

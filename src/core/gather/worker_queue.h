@@ -74,7 +74,6 @@ class WorkerQueue {
   void DeliverCalls(std::vector<CallRejection>& rejections);
   void ReportOverruns(WorkerEvents& events);
   void Plan(std::vector<CallRejection>& rejections);
-  void RejectLargeJobsEarly();
   [[nodiscard]] std::vector<CoflowId> ListCompetitors(uint32_t uid) const;
 
   NodeServices& services_;
@@ -95,7 +94,6 @@ class WorkerQueue {
   std::vector<Duration> busy_times_;
   std::vector<Duration> busy_time_sums_;
   std::vector<DeadlineJob> jobs_;
-  std::vector<DeadlineJob> strict_jobs_;
   std::vector<Call*> planned_calls_;
 };
 
