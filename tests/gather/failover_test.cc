@@ -1,0 +1,97 @@
+// Lost requests are noticed early, and failovers do not multiply.
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+using FailoverTest = GatherTest;
+
+TEST_F(FailoverTest, LostRequestIsRepeatedLongBeforeItsHandlerWouldEnd) {
+  Start({.host_count = 9});
+  handler = [&](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 950ms}; };
+  const GatherRequest request{.timeout = 1s, .shards = MakeShards(8)};
+  for (int index = 0; index < 3; ++index) ExpectComplete(Launch(request));
+  bool was_dropped = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.destination != 5 || datagram.size < 200 || std::exchange(was_dropped, true);
+  });
+  ExpectComplete(Launch(request));
+  EXPECT_EQ(GetLeadMetrics().losses_proven, 1);
+}
+
+// The parameter is true if the node dies with the handler, as an embedded one does.
+class CrashingRequestTest : public GatherTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Embedded, CrashingRequestTest, testing::Bool());
+
+TEST_P(CrashingRequestTest, RequestCrashesTwoReplicas) {
+  Start({.host_count = 6});
+  handler = [&](HostId id, const ServiceCall& call) {
+    cluster->GetQueue().Schedule(cluster->GetTime() + 100us, [this, id] {
+      GetParam() ? cluster->GetHost(id).Kill() : cluster->GetHost(id).StopClient();
+    });
+    return Answer{MakeReply(call), 1h};
+  };
+  RunGather({.timeout = 5s, .shards = MakeShards(1, 5)});
+  EXPECT_EQ(calls.size(), 2);
+}
+
+TEST_F(FailoverTest, ReplicasThatWereDeadBeforeDoNotStopAFailover) {
+  Start({.host_count = 6});
+  for (const HostId host : {1, 2, 3, 4}) cluster->GetHost(host).Kill();
+  ExpectComplete(Launch({.timeout = 5s, .shards = MakeShards(1, 5)}));
+}
+
+TEST_F(FailoverTest, ErrorOfEveryReplicaAddsFewCalls) {
+  Start({.host_count = 4});
+  handler = [](HostId, const ServiceCall&) {
+    return Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"})};
+  };
+  for (int index = 0; index < 1000; ++index) RunGather({.timeout = 1s, .shards = MakeShards(1, 3)});
+  EXPECT_LE(calls.size(), 1200);
+}
+
+TEST_F(FailoverTest, AnyNumberOfCallsLeaveAFailingZone) {
+  Start({.host_count = 601, .fabric = {.link_mbps = 10'000}});
+  handler = [&](HostId host, const ServiceCall& call) {
+    return host <= 200 ? Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"})}
+                       : Answer{MakeReply(call)};
+  };
+  for (int index = 0; index < 6; ++index)
+    ExpectComplete(Launch({.timeout = 100ms, .shards = MakeShards(200, 3)}));
+  EXPECT_GE(GetLeadMetrics().requests_failed_over, 200);
+}
+
+TEST_F(FailoverTest, CallsThatNeverRanFollowARollingRestart) {
+  worker_count = 1;
+  Start({.host_count = 3, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+  handler = [&](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 1ms}; };
+  Observation& seen = Launch({.timeout = 20s, .shards = std::vector<ReplicaList>(400, {1, 2})});
+  for (const HostId host : {1, 2}) {
+    cluster->RunFor(20ms);
+    cluster->GetHost(host).StopClient();
+    cluster->GetHost(host).StartClient();
+    cluster->RunFor(5ms);
+    Serve(host);
+  }
+  // Only a call that both processes held when they died may fail.
+  EXPECT_GE(
+      std::ranges::count_if(Finish(seen).results,
+                            [](const auto& entry) { return entry.second.result.has_value(); }),
+      396);
+}
+
+// Hosts 1 to 3 are aggregators, and hosts 4 to 6 their leaves.
+TEST_F(FailoverTest, FailoversOfNestedTiersAddUp) {
+  Start({.host_count = 7, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+  handler = [&](HostId host, const ServiceCall& call) {
+    if (host <= 3)
+      Launch({.timeout = 500ms, .shards = {{4, 5, 6}}, .parent_call_id = call.call_id}, host);
+    return Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"}), host <= 3 ? 10ms : 0ms};
+  };
+  RunGather({.timeout = 1s, .shards = {{1, 2, 3}}});
+  EXPECT_EQ(std::ranges::count_if(calls, [](const ReceivedCall& call) { return call.host > 3; }),
+            3 + 1 + 1);
+}
+
+}  // namespace
+}  // namespace coflow
