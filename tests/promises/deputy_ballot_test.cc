@@ -45,6 +45,15 @@ TEST_F(DeputyBallotTest, WitnessHasNoLinkToTheOwner) {
   ExpectCommits();
 }
 
+TEST_F(DeputyBallotTest, WitnessHasNoLinkToAnOwnerWithoutFacts) {
+  StartCluster(3);
+  sender = 1;
+  CutLinkOfOwnerAndHost2();
+  cluster->RunFor(100s);
+  coflow = StoreCoflow();
+  ExpectCommits();
+}
+
 TEST_F(DeputyBallotTest, OwnerPausesWhileAWitnessIsIsolated) {
   cluster->GetFabric().SetImpairments(2,
                                       {.blocked_destinations = {0, 1}, .blocked_sources = {0, 1}});

@@ -97,14 +97,17 @@ TEST_F(DirectoryVoteTest, OwnerWithoutFactsAddsReplacedVotersAgain) {
   EXPECT_TRUE(IsReadable(StoreCoflow()));
 }
 
-TEST_F(DirectoryVoteTest, OwnerWithoutFactsReplacesLostVoters) {
-  StartCluster(12);
-  for (HostId host = 1; host <= 5; ++host) {
-    LoseHost(host);
-    cluster->RunFor(NodeOptions().host_loss_timeout);
+TEST_F(DirectoryVoteTest, LostVotersOfAnOwnerWithoutFactsAreReplaced) {
+  for (const HostId first_lost_host : {1, 0}) {
+    SCOPED_TRACE(first_lost_host);
+    StartCluster(12);
+    for (HostId host = first_lost_host; host <= 5; ++host) {
+      LoseHost(host);
+      cluster->RunFor(NodeOptions().host_loss_timeout);
+    }
+    Restart(0);
+    EXPECT_TRUE(IsReadable(StoreCoflow()));
   }
-  Restart(0);
-  EXPECT_TRUE(IsReadable(StoreCoflow()));
 }
 
 // K19.

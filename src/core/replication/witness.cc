@@ -95,6 +95,11 @@ Duration Witness::ConvertTicks(int tick_count) const {
   return tick_count * GetWitnessTickInterval(services_.options);
 }
 
+Duration Witness::GetIdleDelay(const Replica& replica) const {
+  return ConvertTicks(
+      NeedsHeartbeats(replica.table, replica.table.GetWitnesses()) ? 0 : WitnessTicks::kIdleDelay);
+}
+
 // A new host with the id of a removed owner depends on the watermark, and on a quorum of the set.
 bool Witness::IsNeeded(const Replica& replica) {
   const FactTable& table = replica.table;
@@ -121,10 +126,11 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   frame.directory_id = services_.options.directory_id;
   if (replica == nullptr) return frame;
   frame.directory_id = replica->table.GetDirectoryId();
-  frame.has_other_coordinator =
-      replica->coordinator != peer &&
-      services_.options.membership->Contains(replica->coordinator) &&
-      services_.now < replica->contact_time + ConvertTicks(WitnessTicks::kCoordinator);
+  frame.has_other_coordinator = replica->coordinator != peer &&
+                                services_.options.membership->Contains(replica->coordinator) &&
+                                services_.now < replica->contact_time +
+                                                    ConvertTicks(WitnessTicks::kCoordinator) +
+                                                    GetIdleDelay(*replica);
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();
   frame.watermark = replica->table.GetWatermark();
@@ -168,7 +174,6 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   if (IsOtherHistory(replica, frame)) LeaveHistory(replica, frame.witnesses);
   replica.table.StoreVote(frame.ballot, frame.witnesses);
   RecordContact(replica, peer);
-  replica.needs_review = false;
   replica.is_replaced = false;
   replica.was_discarded_without_flows |=
       !frame.needs_session && HasOwnerLeftWithoutFlows(frame.owner);
@@ -275,7 +280,8 @@ void Witness::RecordContact(Replica& replica, HostId coordinator) {
   replica.coordinator_boot_id = peers_.GetBootId(coordinator);
   replica.contact_time = services_.now;
   replica.notice_count = 0;
-  replica.takeover_timer.Set(services_.now + ConvertTicks(WitnessTicks::kTakeover));
+  replica.takeover_timer.Set(services_.now + ConvertTicks(WitnessTicks::kTakeover) +
+                             GetIdleDelay(replica));
   // The notice of SetDraining can be lost, so it is repeated until the coordinator has acted on it.
   if (is_draining_ && IsNeeded(replica) &&
       services_.now >= replica.drain_notice_time + ConvertTicks(1)) {
@@ -288,16 +294,14 @@ void Witness::SendDrainNotice(Replica& replica) {
   transmitter_.Post(replica.coordinator, WitnessNoticeFrame{replica.owner});
 }
 
+// The voters may have changed. Even a replica without facts has a watermark.
 void Witness::RequestReview(Replica& replica) {
-  replica.needs_review |= IsNeeded(replica);
-  if (replica.needs_review || ExpectsHeartbeats(replica))
-    replica.takeover_timer.SetIfEarlier(services_.now + ConvertTicks(1));
+  if (IsNeeded(replica)) replica.takeover_timer.SetIfEarlier(services_.now + ConvertTicks(1));
 }
 
-// A coordinator sends heartbeats once there have been facts, and responds to a notice.
+// A coordinator sends heartbeats, and responds to a notice.
 void Witness::HandleTakeoverTimeout(Replica& replica) {
-  const bool must_leave = is_draining_ && IsNeeded(replica);
-  if (!ExpectsHeartbeats(replica) && !replica.needs_review && !must_leave) return;
+  if (!IsNeeded(replica)) return;
   replica.takeover_timer.Set(services_.now + ConvertTicks(1));
   transmitter_.Post(replica.owner, WitnessNoticeFrame{replica.owner});
   if (replica.coordinator != replica.owner)
@@ -324,7 +328,6 @@ void Witness::HandleResignation(Replica& replica) {
       services_.now < replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator)) {
     return;
   }
-  replica.needs_review = false;
   if (set.GetHistory() != history) return LeaveHistory(replica, set);
   replica.table.StoreVote(replica.table.GetBallot(), set);
   StartDiscard(replica);

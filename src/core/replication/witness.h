@@ -89,9 +89,7 @@ class Witness {
     HostId coordinator;  // The host of the stored ballot, as far as this incarnation knows.
     Time contact_time;   // Of its last frame.
     std::optional<BootId> coordinator_boot_id;  // The sender of that frame.
-    // Since then, the voters may have changed. Even a replica without facts has a watermark.
-    bool needs_review = false;
-    int notice_count = 0;  // Since then.
+    int notice_count = 0;                       // Since then.
     Time drain_notice_time;
     std::unique_ptr<Deputy> deputy;
     Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.
@@ -124,6 +122,7 @@ class Witness {
   // See WitnessStateFrame::may_erase_facts.
   [[nodiscard]] bool MayEraseFacts(HostId owner) const;
   [[nodiscard]] Duration ConvertTicks(int tick_count) const;
+  [[nodiscard]] Duration GetIdleDelay(const Replica& replica) const;  // See WitnessTicks.
 
   // For a frame that this host cannot store. It changes only what the gauges count.
   void NoteUnstoredSet(Replica& replica, HostId peer, const WitnessOpenFrame& frame);

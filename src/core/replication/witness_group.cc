@@ -10,7 +10,8 @@ bool ContainsHost(const std::vector<HostId>& hosts, HostId host) {
 }
 
 Time GetIdleHeartbeatTime(const NodeServices& services) {
-  return services.now + WitnessTicks::kIdleHeartbeat * GetWitnessTickInterval(services.options);
+  return services.now + (WitnessTicks::kHeartbeat + WitnessTicks::kIdleDelay) *
+                            GetWitnessTickInterval(services.options);
 }
 
 }  // namespace
@@ -397,7 +398,7 @@ void WitnessGroup::HandleTick() {
   const bool is_monitoring =
       !is_ready || NeedsHeartbeats(table_, GetWitnessSet()) || GetWitnessSet().next || IsStalled();
   const bool needs_heartbeat = is_monitoring ? ++tick_count_ % WitnessTicks::kHeartbeat == 0
-                                             : IsOwner() && services_.now >= idle_heartbeat_time_;
+                                             : services_.now >= idle_heartbeat_time_;
   if (needs_heartbeat || is_monitoring) idle_heartbeat_time_ = GetIdleHeartbeatTime(services_);
   const bool has_quorum = HasQuorum(Quorum::kWrite, GetWitnesses(), [&](HostId host) {
     const WitnessLink* link = FindLink(host);
@@ -430,8 +431,6 @@ void WitnessGroup::HandleTick() {
   }
   if (is_active) {
     StartHeartbeats();
-  } else if (!IsOwner()) {
-    return Resign();
   } else {
     std::ranges::for_each(links_, &WitnessLink::StopRetries);
     if (!links_.empty()) tick_timer_.SetIfEarlier(idle_heartbeat_time_);

@@ -22,8 +22,8 @@ enum class CoordinatorState : uint8_t {
   kSearching,  // It has stored nothing anywhere yet.
   kElecting,   // It asks the voters to store its ballot.
   kElected,
-  // A deputy: another coordinator runs, or none is needed. An owner: another daemon with its host
-  // id has changed the facts, or another history exists.
+  // A deputy: another coordinator runs, or the set does not name it. An owner: another daemon with
+  // its host id has changed the facts, or another history exists.
   kResigned,
 };
 

@@ -21,7 +21,8 @@ struct WitnessTicks {
   static constexpr int kCoordinator = 6;  // A silent coordinator no longer keeps a deputy out.
   static constexpr int kTakeover = 8;  // A witness notifies the owner, and then becomes a deputy.
   static constexpr int kLoss = 10;     // A silent host is lost.
-  static constexpr int kIdleHeartbeat = 15;  // Of an owner that has never had a fact.
+  // If the owner has never had a fact, this is added to kHeartbeat, kCoordinator and kTakeover.
+  static constexpr int kIdleDelay = 12;
   // So a takeover and the replacement of a lost witness end within host_loss_timeout.
   static constexpr int kHostLossTimeout = 30;
 };
