@@ -61,7 +61,7 @@ they had only some of the facts, and a second disk loss would then drop manifest
 - **That directory ids made the wall clock in the epoch unnecessary.** Without it, an undeclared rollback of three disks lost the coflows that were completed afterwards, which 0.6.0 kept. Two lives of a cluster that both
   began under 0.5.0 were also ordered wrongly. It is back, without its exceptions.
 - **That an owner without facts needs no heartbeats.** Waivers had hidden that its voters die unnoticed. In 9 of 100 `membership` seeds such a host needed `recover`. A heartbeat every 15 s left 3 of 150, in which the owner
-  itself was down. Its deputy now sends them too.
+  itself was down. Its deputy now sends them too, and every 9 s, so that a takeover and a replacement end within `host_loss_timeout`.
 - **That any second history must stop the owner.** One witness that was restored from a very old backup then stopped a healthy host. A restored directory has no vote, so its history cannot go on, and a history that has had facts
   now overwrites it.
 - **That a drained host can leave a set as soon as its other work has ended.** If the other witness had died a moment earlier, the joint set waited for that one for good. The last step now waits while a witness is lost.

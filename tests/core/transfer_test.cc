@@ -186,9 +186,9 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   // Any traffic makes a port probe its queue now and then.
   EXPECT_THAT(other_frames, testing::Each(testing::StartsWith("QueueProbeFrame")));
   EXPECT_LE(other_frames.size(), 2U * 8);
-  // Host 0 has one exchange with each of its 7 voters every 3 s, and the others every 15 s.
+  // Host 0 has one exchange with each of its 7 voters every 3 s, and the others every 9 s.
   EXPECT_LE(metrics.control_datagrams_sent - datagram_count,
-            7U * 2 * (24 + 7 * 5) + other_frames.size());
+            7U * 2 * (24 + 7 * 8) + other_frames.size());
   EXPECT_EQ(metrics.lead_coflows + metrics.inbound_coflows + metrics.outbound_coflows, 0U);
   EXPECT_EQ(metrics.own_facts + metrics.witness_facts, 0U);
   EXPECT_EQ(metrics.stored_bytes + metrics.copy_memory_bytes + metrics.granted_bytes, 0U);

@@ -22,7 +22,7 @@ struct WitnessTicks {
   static constexpr int kTakeover = 8;  // A witness notifies the owner, and then becomes a deputy.
   static constexpr int kLoss = 10;     // A silent host is lost.
   // If the owner has never had a fact, this is added to kHeartbeat, kCoordinator and kTakeover.
-  static constexpr int kIdleDelay = 12;
+  static constexpr int kIdleDelay = 6;
   // So a takeover and the replacement of a lost witness end within host_loss_timeout.
   static constexpr int kHostLossTimeout = 30;
 };
