@@ -13,6 +13,9 @@ MB of memory and 21 MB of log (R3, R6).
 **Fix.** After a refusal, a holder is recorded only once it has stored the copy. If the receiver loses its disk in
 between, its search finds that copy.
 
+The receiver could still choose the dead host whenever no retransmission was waiting for it, and then wrote those parts again every 6 s. It now also avoids a host that its
+witness link has lost.
+
 **Cost.** None.
 
 **Tests.** `LowSpaceTest.RefusedRepairsWriteNoFactsAndEndOnceAHostHasSpace`. Script:

@@ -298,6 +298,13 @@ bool Repairer::RecordRefusal(HostId peer, const CopyResultFrame& frame) {
   return true;
 }
 
+// Peers forgets an unreachable host whenever no retransmission waits for it.
+bool Repairer::IsUnreachable(HostId host) const {
+  const WitnessLink* link = facts_.GetWitnessGroup().FindLink(host);
+  return peers_.IsUnreachable(host) ||
+         (link != nullptr && link->silent_tick_count >= WitnessTicks::kLoss);
+}
+
 std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
                                              uint32_t refusal_count) const {
   if (facts_.GetWitnessGroup().IsOnlyStoringHost()) return std::nullopt;
@@ -305,10 +312,12 @@ std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
   const std::list<WitnessLink>& links = facts_.GetWitnessGroup().GetLinks();
   if (refusal_count > 0 && refusal_count <= links.size()) {
     const HostId witness = std::next(links.begin(), refusal_count - 1)->host;
-    if (witness != previous_host && !peers_.IsUnreachable(witness)) return witness;
+    if (witness != previous_host && !IsUnreachable(witness)) return witness;
   }
   std::vector<HostId> hosts = peers_.ChooseHosts(
-      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host + 1, 2);
+      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host + 1,
+      2 + kWitnessCount);
+  std::ranges::stable_partition(hosts, [&](HostId host) { return !IsUnreachable(host); });
   if (hosts.size() > 1) std::erase(hosts, previous_host);
   return hosts.empty() ? std::nullopt : std::optional(hosts.front());
 }
@@ -341,7 +350,7 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
       !links.empty() && std::ranges::all_of(links, [&](const WitnessLink& link) {
         return link.silent_tick_count >= WitnessTicks::kStall;
       });
-  if ((refusal_count > 0 && holder && peers_.IsUnreachable(*holder)) ||
+  if ((refusal_count > 0 && holder && IsUnreachable(*holder)) ||
       (is_cut_off && flow.holder != services_.options.host))
     return EnqueueFlow(flow.holder, {id, refusal_count, /*is_new_holder=*/true});
   holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));

@@ -116,6 +116,7 @@ class Repairer {
   void FinishTask(CoflowKey key, FlowId flow_id);
   void MarkLost(Holding& holding, const ManifestFlow& flow);
   // Returns nothing if no other host has a store, and `previous_host` only if there is no other.
+  [[nodiscard]] bool IsUnreachable(HostId host) const;
   [[nodiscard]] std::optional<HostId> ChooseHolder(Id id, HostId previous_host,
                                                    uint32_t refusal_count) const;
   // A holder for a flow of a running coflow that adds no host to those that could delay it.
