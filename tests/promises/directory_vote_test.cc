@@ -110,6 +110,19 @@ TEST_F(DirectoryVoteTest, LostVotersOfAnOwnerWithoutFactsAreReplaced) {
   }
 }
 
+// The deputy's ballot leaves host 0 with an election that it cannot win.
+TEST_F(DirectoryVoteTest, ReplacedWitnessesLagUntilTheSetNamesThem) {
+  StartCluster(4);
+  StoreCoflow();
+  cluster->GetFabric().Partition({0});
+  cluster->RunFor(20s);
+  for (const HostId host : {1, 2}) Restart(host, /*wipe_disk=*/true);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(10s);
+  CountLaggingWitnesses();
+  EXPECT_GT(GetHost(0).GetMetrics().lagging_witnesses, 0U);
+}
+
 // K19.
 TEST_F(DirectoryVoteTest, AssumeCurrentServesTheFlowsOfARestartedHost) {
   const Coflow coflow = StoreCoflow();

@@ -93,7 +93,7 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
   const size_t count = std::ranges::count_if(GetWitnesses(), [&](HostId host) {
     const WitnessLink* link = FindLink(host);
     return link == nullptr || !link->IsFilled() || !link->HasStoredSet() ||
-           link->silent_tick_count > 2 ||
+           !IsNamedWitness(*link) || link->silent_tick_count > 2 ||
            (NeedsHeartbeats(table_, set) && !coordination_.peers.IsConfirmed(host));
   });
   const bool is_deputy_unsafe =
