@@ -273,6 +273,32 @@ TEST_F(DirectoryVoteTest, RecoverNeedsHalfOfTheNearestHosts) {
 }
 
 // Hosts 1 to 4 are a quorum of the earlier history, and know of no other.
+// The file omits hosts 1 and 2 during the recovery, so they still hold the earlier history.
+TEST_F(DirectoryVoteTest, HostThatHasResumedASupersededHistoryUndoesNoRelease) {
+  StartCluster(4);
+  const Coflow coflow = StoreCoflow();
+  cluster->GetFabric().Partition({1, 2});
+  cluster->OmitMembersAt(0, {1, 2});
+  cluster->RunFor(5s);
+  ASSERT_TRUE(RecoverHistory(0));
+  cluster->RunFor(1s);
+  cluster->GetFabric().HealPartitions();
+  cluster->GetFabric().Partition({3});
+  cluster->OmitMembersAt(0, {});
+  Restart(0, /*wipe_disk=*/true);
+  cluster->RunFor(5s);
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  cluster->GetFabric().HealPartitions();
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHistoryState() == HistoryState::kFenced; }));
+  cluster->RunFor(1s);
+  Restart(0);
+  cluster->RunFor(5s);
+  ExpectUnavailableRead(coflow, "coflow recover");
+  ASSERT_TRUE(RecoverHistory(0));
+  EXPECT_THAT(GetReadError(coflow),
+              testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
+}
+
 TEST_F(DirectoryVoteTest, RecoveredHostThatLosesItsDiskAgainUndoesNoRelease) {
   for (const size_t host_count : {10, 40}) {
     SCOPED_TRACE(host_count);

@@ -204,13 +204,16 @@ bool WitnessGroup::HandleOtherHistory(HostId peer, const WitnessStateFrame& fram
   const HistoryId history = GetWitnessSet().GetHistory();
   if (!other.Exists() || other.GetHistory() == history) return false;
   if (Supersedes(GetWitnessSet(), other.GetHistory())) return true;
-  if (Supersedes(other, history)) {
+  // An owner that has been answering may have committed changes after that recovery.
+  const bool is_obsolete = Supersedes(other, history) && (!IsOwner() || own_epochs_.empty());
+  if (is_obsolete) {
     coordination_.witnesses = other;
-  } else if (IsBackup(other, peer, frame.directory_id) && OverridesBackups(GetWitnessSet())) {
+  } else if (!Supersedes(other, history) && IsBackup(other, peer, frame.directory_id) &&
+             OverridesBackups(GetWitnessSet())) {
     return true;
   }
   if (IsOwner()) {
-    if (Supersedes(other, history)) {
+    if (is_obsolete) {
       table_.RenewDirectoryId();
       table_.DiscardFacts();
       table_.ReplaceHistory(other);
