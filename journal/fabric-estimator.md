@@ -8,7 +8,7 @@
 - A queue at one responder counted as an overloaded uplink too ([K968](bug-968-large-requests-stall.md)).
 
 `FabricEstimator` now sends all probes, and assigns each delay and loss to [one cause](../docs/control-loops.md#capacity-of-a-port). The reactions to a slow port and to a shared link are those of
-[measured capacity](measured-capacity.md) and [shared uplinks](shared-uplinks.md). The count of constants in `port_tuning.h` fell from 123 to 93; about a dozen new ones are local to the peer layer and the policy.
+[measured capacity](measured-capacity.md) and [shared uplinks](shared-uplinks.md). The count of constants in `port_tuning.h` fell from 123 to 93; about a dozen new ones are local to the peer layer.
 
 ## Results
 
@@ -39,7 +39,7 @@ those fell to 41% to 58% and to 70%. That is undiagnosed, and below the 50% that
 | **Gaps in each peer's sequence numbers** | Chosen. The replay window already finds them, they do not depend on the sender's speed, and 0.6.0 has them too |
 
 Counting every gap was wrong. A restart, a healed partition or a flapping link reveals many old losses at once, and two of 200 campaign seeds then limited an idle port to a quarter of its link for seconds.
-So a gap counts only if its peer was heard within 20 ms. The price is that a policer is not found from replies of one datagram, each from a host that is seldom called.
+So a gap counts toward a policer only if its peer was heard within 20 ms. Applying that to shared links too cost `racks` 3.8 points, since its peers are seldom called. The price is that a policer is not found from replies of one datagram, each from a host that is seldom called.
 
 ## A policer
 
@@ -83,7 +83,8 @@ A daemon that polls late now bursts up to its whole port buffer, without a loop.
 
 That is a real trade-off. An aggregator whose CPU is saturated loses 4 points or more where the real buffer is much deeper than `port_buffer_bytes`, as on loopback, and gains 30 where it is not. A bulk flow of 1 GiB had 5.7 to 7.0 Gbit/s, against 6.2 to 6.6.
 
-In place of the overhead share, plans leave a fixed 5% of a port to control traffic. Reserves of 3% to 10% gained up to 0.3 points on stored `crossed` and 1 to 2 on `hot-senders` with slow links, and changed nothing on `fanin`.
+A fixed reserve of 5% for control traffic, in place of the overhead share, was tried and not kept. It gained 0.2 points on stored `crossed` over six seeds and 1 to 2 on `hot-senders` with slow links, and lost 0.5 on `large-bulk` over nine.
+Without it, `crossed` is 0.3 below 0.6.0 on those seeds, and `large-bulk` 0.2.
 
 ## Not done
 

@@ -18,8 +18,6 @@ constexpr double kScheduleStart = 0.2;
 constexpr double kScheduleEnd = 0.9;
 // A coflow is admitted early only if it would still fit with this multiple of the work ahead of it.
 constexpr int kAdmissionSlack = 3;
-// Control traffic takes the rest of a busy port; see journal/fabric-estimator.md.
-constexpr double kPayloadShare = 0.95;
 // A job is planned to end by its decision deadline if its work is below both of these limits.
 constexpr Duration kMaxEarlyJobWork = std::chrono::microseconds(4500);
 constexpr double kMaxEarlyJobTimeoutShare = 0.02;
@@ -141,7 +139,7 @@ class DeadlinePolicy final : public Policy {
     }
     const auto get_drain_work = [](const PortJob& job) { return job.drain_work; };
     const auto get_port_work = [&](const PortJob& job) {
-      return StretchWork(job, is_bulk ? 1 : (1 - plan.protected_share) * kPayloadShare);
+      return StretchWork(job, is_bulk ? 1 : 1 - plan.protected_share);
     };
     if (std::ranges::any_of(jobs, [](const PortJob& job) { return job.drain_work.count() > 0; })) {
       RejectLateJobs(side, now, service_class, get_drain_work);

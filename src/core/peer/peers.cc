@@ -97,11 +97,12 @@ void Peers::HandleSequenceGap(HostId peer, int64_t skipped_count) {
   // The envelope's counter jumps to the next epoch when a key is used up.
   constexpr int64_t kMaxSkippedCount = 1 << 16;
   if (skipped_count > kMaxSkippedCount || port_selector_.IsTesting(peer)) return;
-  // A gap after a longer silence is an outage of that peer, or a loss at some earlier time.
   constexpr Duration kMaxSilence = 20ms;
   const Peer& entry = GetPeer(peer);
-  if (skipped_count < 0 || services_.now < entry.last_datagram_time + kMaxSilence)
-    missing_count_ += std::max<int64_t>(skipped_count, -1);
+  const int64_t change = std::max<int64_t>(skipped_count, -1);
+  missing_count_ += change;
+  if (change < 0 || services_.now < entry.last_datagram_time + kMaxSilence)
+    fresh_missing_count_ += change;
   if (skipped_count > 0 &&
       entry.window.HasFrequentGaps(services_.now, port_selector_.GetLastProbeTime(peer))) {
     port_selector_.NoteLosses(peer);

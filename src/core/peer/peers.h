@@ -134,6 +134,9 @@ class Peers final : private HandshakePacer::Delegate {
   // The datagrams of all peers that later ones have passed, and that have not arrived since. They
   // are lost or wait in a lower queue, however slow their senders are.
   [[nodiscard]] int64_t GetMissingCount() const { return missing_count_; }
+  // The same without the gaps that followed a silence of their peer. Those are from an outage of
+  // that peer, or from some earlier time.
+  [[nodiscard]] int64_t GetFreshMissingCount() const { return fresh_missing_count_; }
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
   // Up to `count` other hosts in an order given by `seed`; reachable ones first.
@@ -208,6 +211,7 @@ class Peers final : private HandshakePacer::Delegate {
   SourcePortSelector port_selector_;
   HandshakePacer handshake_pacer_;
   int64_t missing_count_ = 0;
+  int64_t fresh_missing_count_ = 0;
   bool has_failed_disk_ = false;
   uint64_t continuity_id_ = 0;
   Time last_handshake_end_time_ = Time::min();  // Of all peers.

@@ -262,12 +262,13 @@ void FabricEstimator::MeasureSharedQueue(HostId peer, const QueueProbeFrame& fra
 void FabricEstimator::EndLossInterval() {
   const Time now = services_.now;
   const Time start_time = loss_limit_.GetStartTime();
-  loss_limit_.EndInterval(now, peers_.GetMissingCount());
+  loss_limit_.EndInterval(now, fresh_losses_.TakeLostCount(peers_.GetFreshMissingCount()));
+  const double lost_count = all_losses_.TakeLostCount(peers_.GetMissingCount());
   // The rate of a port with a queue is already known.
   const bool is_local = port_queue_time_ > start_time;
   const bool is_shared =
       !is_local && !GetPort(PortSide::kIngress).rate.GetMbps() && shared_link_.IsFull(now);
-  shared_link_.SetLostShare(is_shared ? loss_limit_.GetLostShare() : 0);
+  shared_link_.SetLostShare(is_shared ? loss_limit_.ComputeLostShare(lost_count) : 0);
   loss_limit_.Update(now, /*has_other_cause=*/is_local || is_shared,
                      GetLinkMbps(PortSide::kIngress));
 }

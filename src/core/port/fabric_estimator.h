@@ -130,6 +130,9 @@ class FabricEstimator {
   Timer withheld_timer_;  // A port that withholds its grants receives no bytes to space probes by.
 
   LossLimit loss_limit_;
+  // Without a queue as evidence, only fresh losses show the present state of the path.
+  LossCounter all_losses_;
+  LossCounter fresh_losses_;
 
   // Demoted bytes can starve on a shared link, and then fill the buffer of the higher queues. So a
   // probe follows them through their queue, and only its response makes room for more.

@@ -9,14 +9,9 @@ bool LossLimit::Interval::IsLossy() const {
   return lost_count > tuning.ignored_loss_share * received_count + tuning.ignored_loss_count;
 }
 
-// Datagrams that were only overtaken count as missing until they arrive, so only a rise above the
-// recent maximum is a loss.
-void LossLimit::EndInterval(Time now, int64_t missing_count) {
+void LossLimit::EndInterval(Time now, double lost_count) {
   current_.delivered.time = now - std::exchange(start_time_, now);
-  current_.lost_count =
-      static_cast<double>(std::max<int64_t>(missing_count - max_missing_count_, 0));
-  max_missing_count_ =
-      missing_count + std::max<int64_t>(max_missing_count_ - missing_count, 0) * 7 / 8;
+  current_.lost_count = lost_count;
   previous_ = std::exchange(last_, std::exchange(current_, {}));
 }
 

@@ -11,6 +11,20 @@
 
 namespace coflow {
 
+// Counts losses from a count of missing datagrams; see Peers::GetMissingCount. Datagrams that were
+// only overtaken are missing until they arrive, so only a rise above the recent maximum is a loss.
+class LossCounter {
+ public:
+  double TakeLostCount(int64_t missing_count) {
+    const int64_t rise = missing_count - max_missing_count_;
+    max_missing_count_ = missing_count + std::max<int64_t>(-rise, 0) * 7 / 8;
+    return static_cast<double>(std::max<int64_t>(rise, 0));
+  }
+
+ private:
+  int64_t max_missing_count_ = 0;
+};
+
 class LossLimit {
  public:
   explicit LossLimit(Time now) : start_time_(now) {}
@@ -21,15 +35,18 @@ class LossLimit {
     ++current_.received_count;
     return now >= start_time_ + kPortTuning.fabric.loss_interval;
   }
-  // See Peers::GetMissingCount.
-  void EndInterval(Time now, int64_t missing_count);
+  void EndInterval(Time now, double lost_count);
   void Update(Time now, bool has_other_cause, double link_mbps);
 
   [[nodiscard]] std::optional<double> GetMbps() const { return mbps_; }
   [[nodiscard]] Time GetStartTime() const { return start_time_; }
   // Whether the last interval has lost more than chance explains.
   [[nodiscard]] bool IsLossy() const { return last_.IsLossy(); }
-  [[nodiscard]] double GetLostShare() const { return last_.GetLostShare(); }
+  // The share of the last interval's datagrams that `lost_count` would be.
+  [[nodiscard]] double ComputeLostShare(double lost_count) const {
+    return Interval{.received_count = last_.received_count, .lost_count = lost_count}
+        .GetLostShare();
+  }
 
  private:
   struct Interval {
@@ -51,7 +68,6 @@ class LossLimit {
   Interval current_;
   Interval last_;
   Interval previous_;  // The one before `last_`.
-  int64_t max_missing_count_ = 0;
 
   std::optional<double> mbps_;
   double increase_ = 0;  // The share by which the next interval without loss raises the limit.
