@@ -13,21 +13,22 @@
 ## Results
 
 Simulator, `lab/targets/compare_builds.py`, percent on time as the median and the worst of seeds 21 to 23. Tuning used seeds 1 to 9. The second column also has the other changes of that time, such as the budgets for retries.
+The rows of `compute`, `aggregator` and 10% loss, and the stored variants, were measured before the fixed reserve was removed and old gaps were set apart (see below).
 
 | Case | 0.6.0 | Now |
 |---|---|---|
-| `fanin`; as stored coflows | 93.7, 91.6; 93.4, 91.3 | 93.7, 91.5; 93.7, 91.4 |
+| `fanin`; as stored coflows | 93.7, 91.6; 93.4, 91.3 | 93.7, 91.6; 93.7, 91.4 |
 | `mixed`; stored | 94.0, 93.8; 94.4, 93.5 | 94.1, 94.0; 94.4, 94.0 |
-| `racks`; stored | 82.4, 81.8; 84.1, 78.6 | 83.1, 82.5; 85.0, 83.7 |
+| `racks`; stored | 82.4, 81.8; 84.1, 78.6 | 83.0, 82.0; 85.0, 83.7 |
 | `compute`; `compute-noisy`; `compute-skewed` | 97.2, 96.7; 97.2, 94.9; 99.7, 98.8 | 97.2, 96.6; 97.1, 94.3; 99.7, 98.7 |
-| `fanin` with 1% loss; stored | 92.6, 91.2; 91.9, 90.2 | 92.9, 90.8; 92.1, 90.2 |
-| `crossed`, stored | 89.0, 87.7 | 88.6, 86.4 |
-| `large-bulk` | 69.9, 67.0 | 69.7, 65.8 |
-| `link_mbps` 50 times too high; stored | 79.4, 72.9; 85.0, 83.5 | 92.5, 92.2; 92.3, 91.5 |
+| `fanin` with 1% loss; stored | 92.6, 91.2; 91.9, 90.2 | 93.0, 90.4; 92.1, 90.2 |
+| `crossed`, stored | 89.0, 87.7 | 88.5, 87.0 |
+| `large-bulk` | 69.9, 67.0 | 69.9, 66.5 |
+| `link_mbps` 50 times too high; stored | 79.4, 72.9; 85.0, 83.5 | 92.5, 92.3; 92.3, 91.5 |
 | `aggregator` with a Poll every 200 µs; stored; every 500 µs | 93.9, 92.2; 95.2, 94.9; 53.2, 49.0 | 97.8, 96.4; 99.3, 98.9; 80.0, 78.1 |
 | `fanin` with 10% loss | 81.7, 80.6 | 78.3, 78.3 |
 
-On real processes on a busy machine, goodput behind the policer is 73% to 76% of its rate, and 83% to 90% behind the FIFO queue. Beside six more clusters and a campaign, at a load average above 100 on 32 CPUs,
+On real processes on a busy machine, goodput behind the policer is 63% to 76% of its rate, and 83% to 90% behind the FIFO queue. Beside six more clusters and a campaign, at a load average above 100 on 32 CPUs,
 those fell to 41% to 58% and to 70%. That is undiagnosed, and below the 50% that the script of the policer requires in two runs of three.
 
 ## The signal of loss
