@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent
-TOOL_NAMES = {"history/run_load", "history/check_history"}
+TOOL_NAMES = {"history/run_load", "history/check_history", "history/run_promise_check"}
 # The option by which a script takes the build of each earlier release.
 RELEASE_OPTIONS = {
     "0.3.0": "--old-build-directory",

@@ -15,7 +15,8 @@ LEAD, SHARD, OTHER_LEAD = 0, 1, 2
 
 
 def drop_datagrams(source, destination):
-    ports = f"udp sport {support.FIRST_PORT + source} udp dport {support.FIRST_PORT + destination}"
+    source_ports = f"{{ {support.FIRST_PORT + source}, 32768-65535 }}"  # With its ephemeral ones.
+    ports = f"udp sport {source_ports} udp dport {support.FIRST_PORT + destination}"
     chain = f"chain input {{ type filter hook input priority 0; {ports} drop; }}"
     subprocess.run(
         ["nft", "-f", "-"], input=f"table ip faults {{ {chain}; }}\n", text=True, check=True

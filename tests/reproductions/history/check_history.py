@@ -16,6 +16,18 @@ from pathlib import Path
 
 STAGES = {"pending": 0, "admitted": 1, "demoted": 1, "complete": 2, "missed": 2}
 RELEASES = ("release", "release_lazily", "release_coflows")
+LINK_FAULTS = [
+    "isolate",
+    "drop-inbound",
+    "drop-outbound",
+    "split",
+    "isolate-range",
+    "drop-links",
+    "loss",
+    "send-error",
+]
+# After a clean stop of its daemon, a client repeats its gathers.
+CLEAN_STOPS = ["terminate", "backup", "move-directory", "upgrade", "wrong-file", "full-disk"]
 NO_RELEASE_TEXT = "nothing was released"  # Any other failed release may have taken effect.
 
 
@@ -82,6 +94,7 @@ class Checker:
         self.retry_period = parse_seconds(settings, "retry_period", 60)
         self.missed_retention = parse_seconds(settings, "missed_retention", 10)
         self.removal_times = {e["host"]: e["time"] for e in self.events["host_removed"]}
+        self.orphans = {tuple(flow) for e in self.events["orphans"] for flow in e["flows"]}
         self.final_time = min(
             [e["time"] for e in self.events["final_phase"]], default=self.end_time
         )
@@ -111,7 +124,53 @@ class Checker:
             for e in self.events["stall"]
         )
 
+    def has_recovered(self, host, start_time, end_time):
+        """Whether `coflow recover` can have started a history on `host` between the two times."""
+        return any(
+            (e["name"], e["host"]) == ("recover", host)
+            and start_time <= e["time"]
+            and e["start_time"] <= end_time
+            and (e["exit_status"] != 0 or "new history" in e["output"])
+            for e in self.events["remedy"]
+        )
+
+    def list_disk_losses(self, start_time, end_time):
+        """Returns the simultaneous losses of several disks between the two times."""
+        return [
+            e
+            for e in self.events["disk_losses"]
+            if start_time <= e["time"] and e["start_time"] <= end_time
+        ]
+
+    def check_operator(self):
+        for event in self.events["remedy"]:
+            subject = f"{event['time'] - self.origin:.3f} {event}"
+            self.counts[f"{event['name']} exit status {event['exit_status']}"] += 1
+            self.counts["new histories"] += "new history" in event["output"]
+            if event["exit_status"] not in (0, 5, 8):
+                self.report("O1 a remedy hangs or fails with another error", subject)
+            if not event["state"]:
+                continue
+            if event["exit_status"] != 0:
+                self.report("lead the named remedy fails", subject)
+            has_cause = self.list_disk_losses(0, event["time"]) or any(
+                e["name"] == "recover" and not e["state"] and e["start_time"] < event["time"]
+                for e in self.events["remedy"]
+            )
+            if not has_cause:
+                self.report("O2 ordinary faults need an operator", subject)
+        may_have_orphans = (
+            self.events["disk_loss"]
+            or self.events["remedy"]
+            or self.has_fault(0, math.inf, kinds=["upgrade", "wrong-file"])
+        )
+        for event in self.events["orphans"]:
+            self.counts["orphans"] += event["count"]
+            if event["count"] and not may_have_orphans:
+                self.report("O3 orphans after ordinary faults", event)
+
     def check_all(self):
+        self.check_operator()
         for event in self.events["crash"]:
             self.report("X6 process exited by itself", f"{event['time'] - self.origin:.3f} {event}")
         for event in self.events["repair"]:
@@ -167,7 +226,7 @@ class Checker:
             if (
                 key in previous_runs
                 and not self.has_fault(previous_runs[key], event["time"], event["host"])
-                and not self.has_fault(previous_runs[key], event["time"], kinds=["terminate"])
+                and not self.has_fault(previous_runs[key], event["time"], kinds=CLEAN_STOPS)
             ):
                 self.report("G6 handler ran twice", event)
             previous_runs[key] = event["time"]
@@ -318,7 +377,11 @@ class Checker:
                 for entry in late[:50]
                 for other in entries
             )
-            if late:
+            # After `coflow recover`, no lead tells a repeated Send of the demotion.
+            if late and not any(
+                self.has_recovered(host, demotion[0], late[0][0])
+                for host in {event["host"] for event in self.events["remedy"]}
+            ):
                 self.report(
                     "lead gather priorities differ"
                     if key in gather_keys
@@ -435,8 +498,91 @@ class CoflowChecker:
                 and not self.has_uncertain_move
             ):
                 self.check_read(call)
+        self.check_final_reads()
         self.check_errors()
         self.check_progress()
+
+    def has_succeeded_before(self, call):
+        """With finish_late, a coflow can succeed after `call` has failed, by repeated requests."""
+        return self.success[0] < call.end_time or not self.options["finish_late"]
+
+    def has_lost_history(self, call):
+        """Whether the operator or several lost disks can have left the host of `call` in doubt."""
+        interval = self.creation.start_time, call.end_time
+        return (
+            self.checker.list_disk_losses(*interval)
+            or self.checker.has_fault(*interval, kinds=["missing-quorum"])
+            or any(
+                self.checker.has_recovered(h, *interval) for h in (call.host, self.creation.host)
+            )
+        )
+
+    def can_lose_both_copies(self, flow_id):
+        checker, start_time = self.checker, self.creation.start_time
+        receiver = self.final_receivers[flow_id]
+        holders = {call.host for call in self.sends if call.arguments["flow"] == flow_id}
+        # A backup that began after the success has the flow.
+        losers = {
+            event["host"]
+            for event in checker.events["disk_loss"]
+            if event["time"] > start_time and event.get("backup_time", 0) < self.success[0]
+        }
+        if (
+            receiver in holders
+            or any(checker.has_fault(start_time, math.inf, host) for host in holders)
+            or checker.has_fault(start_time, math.inf, kinds=LINK_FAULTS)
+        ):
+            holders = losers  # Any host can have taken the second copy.
+        return (
+            checker.list_disk_losses(start_time, math.inf)
+            and receiver in losers
+            and holders & losers - {receiver}
+        )
+
+    def check_final_reads(self):
+        """Each acknowledged flow that no job has released is read, or else exported as an orphan."""
+        if (
+            not self.success
+            or self.options["recomputable"]
+            or self.options["retention"] not in (0, 3600)
+            or self.has_uncertain_move
+            or self.has_removed_host
+        ):
+            return
+        counts, digests = self.checker.counts, collections.defaultdict(set)
+        for call in self.sends:
+            if call.error != "ConflictError":
+                digests[call.arguments["flow"]].add(call.digest)
+        for flow_id, host in self.final_receivers.items():
+            calls = [call for call in self.calls if call.host == host]
+            reads = [c for c in calls if c.operation == "read" and c.get_argument("is_final")]
+            is_released = any(e["host"] == host for e in self.checker.events["prune"]) or any(
+                call.operation in RELEASES
+                and not call.get_argument("is_final")
+                and flow_id in (call.get_argument("flow_ids") or [flow_id])
+                for call in calls
+            )
+            if is_released or not reads:
+                continue
+            results = [
+                c.result for c in reads if c.has_succeeded and flow_id in dict(c.result["flows"])
+            ]
+            if results and results[0]["status"]:
+                counts["final flows read"] += 1
+            elif not self.has_lost_history(reads[0]):
+                self.report("B4 the final read lacks a flow", self.success[4], *reads[:2])
+            elif results:
+                counts["final flows read without a status"] += 1
+            elif any((self.id, flow_id, d) in self.checker.orphans for d in digests[flow_id]):
+                counts["final flows exported as orphans"] += 1
+                if not self.checker.list_disk_losses(self.creation.start_time, math.inf):
+                    self.report(
+                        "lead only an orphan is left of a flow", self.success[4], *reads[:2]
+                    )
+            elif self.can_lose_both_copies(flow_id):
+                counts["final flows lost with both disks"] += 1
+            else:
+                self.report("B4 a daemon has erased the last copy", self.success[4], *reads[:2])
 
     def check_statuses(self):
         first = {}
@@ -591,7 +737,10 @@ class CoflowChecker:
                 or len(missing) < len(call.result["missing"])
             ):
                 self.report("A2 flows are unsorted or duplicated", call)
-            if released & set(flow_ids):
+            is_quarantined = not call.result["status"] and checker.has_recovered(
+                call.host, self.creation.start_time, call.end_time
+            )
+            if released & set(flow_ids) and not is_quarantined:
                 self.report("S9 released flow is readable", *releases, call)
             if call.start_time > self.move_times.get(call.host, math.inf) and (
                 call.result["status"] or flow_ids
@@ -641,7 +790,7 @@ class CoflowChecker:
                     else "S19 not_found without a release",
                     call,
                 )
-        elif self.success and not self.options["recomputable"]:
+        elif self.success and not self.options["recomputable"] and not self.has_lost_history(call):
             if call.error == "DataLossError":
                 self.report(
                     "lead data_loss after an unconfirmed release"
@@ -652,8 +801,10 @@ class CoflowChecker:
                     *releases,
                     call,
                 )
-            elif not own_flows <= possibly_released and not checker.has_fault(
-                call.start_time - 8, call.end_time
+            elif (
+                not own_flows <= possibly_released
+                and not checker.has_fault(call.start_time - 8, call.end_time)
+                and self.has_succeeded_before(call)
             ):
                 is_lead_lost = any(
                     e["host"] == self.creation.host and not e["was_drained"]
@@ -686,6 +837,14 @@ class CoflowChecker:
         for call in self.calls:
             if call.error in (None, "JobKilled") or self.has_removed_host:
                 continue
+            if call.error in ("OutcomeUnknownError", "UnavailableError") and self.has_lost_history(
+                call
+            ):
+                continue
+            if "is not in the cluster" in call.message and checker.has_fault(
+                call.start_time, call.end_time, call.host, ["wrong-file"]
+            ):
+                continue
             if call.operation == "release" and self.has_concurrent_read_error(call):
                 continue
             is_expected = call.error in {
@@ -717,6 +876,7 @@ class CoflowChecker:
                 and call.end_time
                 < self.deadline + checker.retry_period * 0.8 - self.options["timeout"] * 0.2
                 and "has succeeded, but" not in call.message
+                and self.has_succeeded_before(call)
                 and not checker.has_fault(call.start_time - 5, call.end_time)
             ):
                 self.report(

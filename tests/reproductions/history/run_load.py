@@ -2,7 +2,8 @@
 """Runs a seeded load with faults, records the history, and checks it with check_history.py.
 
 Faults come in rounds of up to --max-fault-count concurrent ones. A round loses at most one disk,
-and the next one starts only when the gauges of promise O5 are 0. --control injects no fault.
+except with many-disks and cluster-restore. After each round an operator runs the remedies that the
+hosts name, and waits until every host is repaired. --control injects no fault.
 """
 
 
@@ -17,6 +18,8 @@ import time
 
 import check_history
 import support
+from check_history import LINK_FAULTS
+from cluster_operator import DISASTERS, PROCEDURES, Operator
 
 NODE_FAULTS = [
     "kill",
@@ -28,15 +31,6 @@ NODE_FAULTS = [
     "kill-job",
     "pause-job",
 ]
-LINK_FAULTS = [
-    "isolate",
-    "drop-inbound",
-    "drop-outbound",
-    "split",
-    "drop-links",
-    "loss",
-    "send-error",
-]
 EXCLUSIVE_FAULTS = [
     "empty-disk",
     "old-disk",
@@ -45,9 +39,11 @@ EXCLUSIVE_FAULTS = [
     "lose-host",
     "rotate-key",
     "drain-undrain",
+    *PROCEDURES,
 ]
 POWER_FAULTS = ["power-loss", "cluster-power-loss"]
 RETRIED_ERRORS = ("JobKilled", "UnavailableError", "OutcomeUnknownError")
+SALVAGE_ERRORS = ("DataLossError", "UnavailableError", "OutcomeUnknownError")
 LEAK_GAUGES = [
     "inbound_coflows",
     "receiving_coflows",
@@ -73,6 +69,7 @@ class Load:
         self.is_stopping = False
         self.next_host = len(cluster.hosts)
         self.active_key_id = 0
+        self.operator = Operator(self)
 
     def start_task(self, coroutine):
         task = asyncio.ensure_future(coroutine)
@@ -274,7 +271,7 @@ class Load:
             return
         coflow.options, coflow.receivers = options, set(receivers.values())
         coflow.rival_probability = rng.choice([0, 0, 0.2, 0.5]) * min(1, 100 / len(pairs))
-        coflow.has_ended = False
+        coflow.has_ended, coflow.flow_receivers = False, receivers
         self.coflows.append(coflow)
         has_moves = timeout > 1 and rng.random() < self.options.move_share
         coflow.withheld_flow = (
@@ -441,6 +438,7 @@ class Load:
         cluster.record_event("host_removed", host=host, was_drained=signal_number == signal.SIGTERM)
         await asyncio.sleep(delay)
         cluster.hosts.remove(host)
+        cluster.settings["removed_host_ids"] = [*cluster.settings.get("removed_host_ids", []), host]
         self.snapshots.pop(host, None)
         await self.reload_hosts(cluster.hosts)
 
@@ -470,10 +468,14 @@ class Load:
         cluster = self.cluster
         side = set(rng.sample(cluster.hosts, len(cluster.hosts) // 2))
         all_links = list(itertools.permutations(cluster.hosts, 2))
+        if kind == "isolate-range":  # The next hosts by id, which are most of the host's voters.
+            side = set((cluster.hosts * 2)[cluster.hosts.index(host) + 1 :][: min(5, len(side))])
+        cut_links = [(a, b) for a, b in all_links if (a in side) != (b in side)]
         links = {
             "drop-inbound": [link for link in all_links if link[1] == host],
             "drop-outbound": [link for link in all_links if link[0] == host],
-            "split": [(a, b) for a, b in all_links if (a in side) != (b in side)],
+            "split": cut_links,
+            "isolate-range": cut_links,
             "drop-links": rng.sample(all_links, max(1, len(all_links) // rng.choice([3, 8, 20]))),
         }.get(kind, cluster.list_links(host))
         set_name = {"loss": "lossy", "send-error": "rejected"}.get(kind, "dropped")
@@ -519,6 +521,8 @@ class Load:
                 await self.reload_hosts(cluster.hosts[:-1])
                 await cluster.start_host(host)
                 self.active_hosts.append(host)
+            elif kind in PROCEDURES:
+                await self.operator.run_procedure(rng, kind, host, duration)
             elif kind == "drain-host":
                 await self.drain_host(host)
             elif kind == "drain-undrain":
@@ -554,10 +558,10 @@ class Load:
                     await job.kill_process()
                 if kind == "reboot":
                     cluster.reset_clock(host, rng.choice([5, 20, 60, rng.randrange(10, 10**7)]))
-                if kind.endswith("disk"):
-                    cluster.replace_disk(
-                        host, self.snapshots.pop(host) if kind == "old-disk" else None
-                    )
+                if kind == "empty-disk":
+                    cluster.replace_disk(host)
+                elif kind == "old-disk":
+                    await self.operator.restore_backup(rng, host)
                 await asyncio.sleep(duration)
                 if kind != "kill-job":
                     await cluster.start_node(host)
@@ -615,19 +619,23 @@ class Load:
 
     async def inject_faults(self, end_time):
         rng, cluster = random.Random(f"{self.options.seed}/faults"), self.cluster
-        while time.monotonic() < end_time and not cluster.crashes:
+        while (time.monotonic() < end_time or cluster.daemon_paths) and not cluster.crashes:
             await asyncio.sleep(rng.choice([0, 1, 5]))
             if self.options.control:
                 continue
             if "old-disk" in self.options.faults and len(self.snapshots) < 2:
                 host = self.choose_host(rng)
-                with self.record_fault("pause", host):
-                    self.snapshots[host] = await cluster.save_snapshot(host)
+                self.snapshots[host] = await self.operator.save_backup(
+                    host, rng.choice(["running", "paused", "stopped"])
+                )
             kinds = rng.choices(self.options.faults, k=rng.randint(1, self.options.max_fault_count))
             kinds = [k for k in kinds if k in EXCLUSIVE_FAULTS][:1] + [
                 k for k in kinds if k not in EXCLUSIVE_FAULTS
             ]
             faults, victims = [], set()
+            if disasters := [kind for kind in kinds if kind in DISASTERS]:
+                faults.append(self.operator.run_disaster(random.Random(rng.random()), disasters[0]))
+                kinds = [kind for kind in kinds if kind in LINK_FAULTS]
             if "cluster-power-loss" in kinds:
                 faults.append(self.inject_cluster_power_loss(rng, kinds[0]))
                 kinds = [kind for kind in kinds if kind in LINK_FAULTS]
@@ -637,6 +645,8 @@ class Load:
                     if kind == "old-disk"
                     else self.choose_host(rng)
                 )
+                if kind == "upgrade" and cluster.daemon_paths:
+                    host = rng.choice(sorted(cluster.daemon_paths))
                 if cluster.storeless_hosts and kind not in EXCLUSIVE_FAULTS and rng.random() < 0.3:
                     host = rng.choice(sorted(cluster.storeless_hosts))
                 if kind in ("drain-host", "lose-host") and len(self.active_hosts) <= 3:
@@ -647,7 +657,7 @@ class Load:
                     victims.add(host)
             await asyncio.gather(*faults)
             start_time = time.monotonic()
-            nonzero = await cluster.wait_for_repair(60)
+            nonzero = await self.operator.repair_cluster(60)
             cluster.record_event("repair", start_time=start_time, nonzero=nonzero)
             if nonzero:
                 return
@@ -668,12 +678,26 @@ class Load:
                             coflow.start_call(coflow.lead, operation, is_final=True), 30
                         )
                 for host in coflow.receivers & set(self.cluster.hosts):
-                    for operation in ("read", "release"):
-                        future = coflow.start_call(host, operation, is_final=True)
-                        self.start_task(future)
-                        await support.wait_for_call(
-                            future, 60 if coflow.lead in self.cluster.hosts else 0.5
+                    await read_and_release(coflow, host)
+
+        async def read_and_release(coflow, host):
+            async def make_call(operation, **arguments):
+                future = coflow.start_call(host, operation, is_final=True, **arguments)
+                self.start_task(future)
+                timeout = 60 if coflow.lead in self.cluster.hosts else 0.5
+                return (await support.wait_for_call(future, timeout)).get("error")
+
+            options = {"allow_unknown_status": True}
+            if await make_call("read") in SALVAGE_ERRORS:
+                if await make_call("read", options=options) in SALVAGE_ERRORS:
+                    await asyncio.gather(
+                        *(
+                            make_call("read", options=options, flow_ids=[flow_id])
+                            for flow_id, receiver in coflow.flow_receivers.items()
+                            if receiver == host
                         )
+                    )
+            await make_call("release")
 
         await asyncio.gather(*map(finish_coflow, self.coflows))
 
@@ -687,6 +711,9 @@ async def run_load(cluster, options):
         not (cluster.uses_loop_devices and options.use_disk), "power faults exclude --use-disk"
     )
     cluster.daemon_path = options.daemon or cluster.daemon_path
+    cluster.has_separate_disks = "full-disk" in options.faults
+    if "upgrade" in options.faults:
+        cluster.daemon_paths = dict.fromkeys(range(options.host_count), options.old_daemon)
     if options.separate_clocks:
         cluster.clock_random = random.Random(f"{options.seed}/clocks")
     await cluster.start_cluster(options.host_count, **json.loads(options.settings))
@@ -700,7 +727,9 @@ async def run_load(cluster, options):
     while load.tasks and time.monotonic() < settle_time:
         await asyncio.sleep(0.5)
     cluster.record_event("final_phase")
+    await load.operator.export_orphans()
     await load.finish_coflows()
+    await load.operator.prune_orphans()
     cluster.record_event("leaks", nonzero=await cluster.wait_for_zero_gauges(LEAK_GAUGES, 25))
     if load.tasks:
         await asyncio.wait(load.tasks, timeout=15)
@@ -746,7 +775,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--faults",
         nargs="+",
-        choices=NODE_FAULTS + LINK_FAULTS + EXCLUSIVE_FAULTS + POWER_FAULTS,
+        choices=NODE_FAULTS + LINK_FAULTS + EXCLUSIVE_FAULTS + POWER_FAULTS + DISASTERS,
         default=NODE_FAULTS + LINK_FAULTS + ["empty-disk", "old-disk"] * 2,
     )
     parser.add_argument(
@@ -762,4 +791,9 @@ if __name__ == "__main__":
         "--settings", default="{}", help="top-level keys of the cluster file, as JSON"
     )
     parser.add_argument("--daemon", help="path of another coflowd, such as a sanitizer build")
+    parser.add_argument(
+        "--old-daemon",
+        default="build-release-0.6.0/build/bin/coflowd",
+        help="the coflowd that each host runs until its fault `upgrade`",
+    )
     support.run_scenario(run_load, parser)

@@ -29,6 +29,8 @@ table inet faults {
   set small_mtu { type inet_service . inet_service; }
   chain input {
     type filter hook input priority 0;
+    # The sets name a sender by its own port, so its ephemeral ones must not evade a fault.
+    udp sport >= 32768 drop
     udp sport . udp dport @dropped drop
     udp sport . udp dport @lossy numgen random mod 100 < 25 drop
     udp sport . udp dport @small_mtu udp length > 1000 drop
@@ -244,11 +246,14 @@ class Cluster:
         self.clock_offsets, self.storeless_hosts = {}, set()
         self.clock_random = None  # If set, each new host and each power loss gets a new clock.
         self.writes_stamps = self.uses_loop_devices = False
-        self.crashes = []
+        self.has_separate_disks = False  # If set, each host has a tmpfs of its own.
+        self.daemon_paths, self.cluster_files = {}, {}  # By host, where they differ.
+        self.crashes, self.has_lost_disk = [], False
 
     def record_event(self, event, **fields):
         if event == "crash":
             self.crashes.append(fields)
+        self.has_lost_disk |= event == "disk_loss"
         self.history.write(json.dumps({"event": event, "time": time.monotonic(), **fields}) + "\n")
 
     def get_socket_path(self, host):
@@ -261,6 +266,10 @@ class Cluster:
         """Creates the parent of the data directory, as an ext4 file system if uses_loop_devices."""
         mount_point = self.get_data_directory(host).parent
         mount_point.mkdir(exist_ok=True)
+        if self.has_separate_disks:
+            subprocess.run(
+                ["mount", "-t", "tmpfs", "-o", "size=5g", "tmpfs", mount_point], check=True
+            )
         if self.uses_loop_devices:
             script = (
                 '[ -e "$0" ] || { truncate -s 3G "$0" && mkfs.ext4 -q -J size=16 "$0"; }; '
@@ -289,13 +298,13 @@ class Cluster:
     def open_log(self, host):
         return (self.output_directory / f"host{host}.log").open("a")
 
-    def write_cluster_file(self):
-        lines = []
-        for key, value in sorted(self.settings.items(), key=lambda item: isinstance(item[1], dict)):
+    def write_cluster_file(self, path=None, omitted_hosts=(), **settings):
+        lines, settings = [], self.settings | settings
+        for key, value in sorted(settings.items(), key=lambda item: isinstance(item[1], dict)):
             lines += [f"[{key}]"] if isinstance(value, dict) else []
             table = value if isinstance(value, dict) else {key: value}
             lines += [f"{name} = {json.dumps(table[name])}" for name in table]
-        for host in self.hosts:
+        for host in [host for host in self.hosts if host not in omitted_hosts]:
             lines += [
                 "[[hosts]]",
                 f"id = {host}",
@@ -304,7 +313,7 @@ class Cluster:
             ]
         temporary_file = self.cluster_file.with_suffix(".new")
         temporary_file.write_text("\n".join(lines) + "\n")
-        temporary_file.rename(self.cluster_file)
+        temporary_file.rename(path or self.cluster_file)
 
     async def run_command(self, *arguments, host=None, timeout=30):
         """Runs the `coflow` program, and returns its exit status and output."""
@@ -353,9 +362,9 @@ class Cluster:
         if host in self.embedded_hosts:
             return await self.jobs[host, 0].start_process()
         command = [
-            self.daemon_path,
+            self.daemon_paths.get(host, self.daemon_path),
             "--cluster",
-            self.cluster_file,
+            self.cluster_files.get(host, self.cluster_file),
             "--host",
             f"host{host}",
             "--socket",
@@ -469,7 +478,9 @@ class Cluster:
 
     async def get_history_state(self, host):
         exit_status, output = await self.run_command("metrics", "--json", host=host, timeout=10)
-        return json.loads(output)["history"]["state"] if exit_status == 0 else "down"
+        if exit_status != 0:
+            return "down"
+        return json.loads(output).get("history", {"state": "ready"})["state"]  # 0.6.0 has none.
 
     async def recover_hosts(self, *flags, hosts=None):
         """Runs `coflow recover` on each host that asks for it, until all are ready."""

@@ -1,0 +1,45 @@
+# The check of real daemons with an operator
+
+**Problem.** Directory ids, `init`, `recover`, `adopt` and orphans had run only in the simulator and on idle daemons. A tester who wrote none of
+that code extended the [load and its checker](../tests/reproductions/history/README.md) with an operator who follows the errors and the manual.
+[The manual](../docs/promise-checks.md#real-daemons-with-an-operator) lists the faults and the checks.
+
+`lab/audit` was the other candidate. It has no partitions or power loss of its own, and no single process that sees every host, which an operator needs.
+
+## The promises that were checked
+
+| Source | Promise | Check |
+|---|---|---|
+| Brief, P1 | A complete coflow has every byte of every flow, exactly once; one attempt is accepted | Digests of every `Send` and `Read` |
+| Brief, P1 | Nothing acknowledged is lost with one disk at a time; after several, the bytes stay while a disk has them | Final reads, and exported orphans |
+| Brief, P2 | A status only moves forward, observers agree, and a notice precedes the deadline | Every update, with 40 ms of tolerance |
+| Brief, P3 | Senders share one priority 200 ms after a fault | Stamps |
+| Brief, P4 | Every request ends, and no unfinished flow is reported done | Every call |
+| Guarantees | A release that has returned survives old and empty disks; `not_found` needs a release | Reads after releases |
+| Guarantees | Ordinary faults need no operator, and restarts leave no orphan | The remedies that ran; the gauges |
+| Guarantees | After `recover`, earlier flows are quarantined, and `allow_unknown_status` returns them | Final reads |
+| Operations | Each named remedy ends, and every host is then repaired; all storage is freed in the end | Exit statuses; the gauges |
+| Gathers | A reply has the handler's bytes, a shard has one result, and a handler runs once on a node | Every reply and handler run |
+
+## Findings
+
+| Finding | Found by | State |
+|---|---|---|
+| [K1003](bug-1003-superseded-history-undoes-release.md): old voters undo a release after a `recover` and a lost disk | Reading the quorums | See its record |
+| An original directory that returns after the host has run on another is an undeclared rollback. With a second lost disk it undoes a release | A directed script, `returned_directory_undoes_release` | The fault model and the restore procedure now name it |
+| [K1004](bug-1004-late-miss-reports-release.md): `Read` reports a release that did not happen | Seed 910405 | See its record |
+| [K1000](bug-1000-four-hosts-stop-after-disk-replacement.md), [K1001](bug-1001-idle-entries-block-disk-replacement.md): two disk replacements need an operator, unlike on 0.6.0 | Directed scripts | Open |
+| [K1002](bug-1002-upgrade-on-full-disks.md): an upgrade on full disks | A directed script | Fixed |
+| A backup that is copied over a newer directory makes the log corrupt, and the daemon refuses it | A directed script | The procedure now empties the directory first |
+
+These directed runs on idle daemons found nothing: replacing every disk twice in turn, on 2, 4 and 8 hosts; shrinking from 6 hosts to 2, by drains and by losses; replacing every host;
+restoring one cold backup of a cluster twice; upgrades with a host down, and after 0.6.0 had replaced disks and hosts; kills during `init`; `init` on a host that was not new, which
+ended in two histories and orphans; `recover` on full disks, and with 20,000 flows; and bad input to the four commands.
+
+## Mistakes in the check
+
+- The partitions matched a sender by its UDP port. Once a host could change its source port, it evaded them, and a directed script failed its precondition. The namespace now drops
+  every datagram from an ephemeral port, so this check does not cover the change of source ports.
+- The checker called it a violation if a request of a `finish_late` coflow failed before the coflow succeeded. That is documented, so the two rules now need an earlier success.
+- The load deleted a host's entry without listing it in `removed_host_ids`, which the manual requires. Drains then waited for that host.
+- At a load average of 150 to 300 on 32 CPUs, a catch-up took up to 13 s, and the rule `S15` allows 5 s. Seeds 910101, 910313 and 910400 failed so. The limit is unchanged.
