@@ -45,6 +45,27 @@ std::optional<IdFile> ParseIdFile(const std::string& text) {
   return contents;
 }
 
+// `record` with the current inodes of the file `name` and of the directory.
+Result<IdFile> BuildIdFile(FileSystem& file_system, const std::string& name,
+                           const DirectoryIdRecord& record) {
+  const Result<InodeIdentity> file = file_system.GetInodeIdentity(name);
+  COFLOW_STORE_TRY(file);
+  return file_system.GetInodeIdentity(".").map([&](const InodeIdentity& directory) {
+    return IdFile{record, *file, directory};
+  });
+}
+
+// A file that is one hole of kMaxIdFileBytes needs no free block. Its id is a hash of the inodes,
+// so a copy has another. None if a later file can have the same inode identity.
+Result<std::optional<IdFile>> BuildSparseIdFile(FileSystem& file_system) {
+  Result<IdFile> contents = BuildIdFile(file_system, kDirectoryIdFileName, {});
+  COFLOW_STORE_TRY(contents);
+  if (contents->file.generation == 0) return std::nullopt;
+  const std::array inodes{contents->file, contents->directory};
+  contents->record.id = ComputeChecksum(std::as_bytes(std::span(inodes))) | 1;
+  return *contents;
+}
+
 // None if the file is missing or corrupt.
 Result<std::optional<IdFile>> ReadIdFile(FileSystem& file_system) {
   const Result<FileRef> file = file_system.Open(kDirectoryIdFileName, OpenMode::kRead);
@@ -54,17 +75,19 @@ Result<std::optional<IdFile>> ReadIdFile(FileSystem& file_system) {
   COFLOW_STORE_TRY(size);
   std::string text(std::min(*size, kMaxIdFileBytes), '\0');
   COFLOW_STORE_TRY((*file)->Read(0, std::as_writable_bytes(std::span(text))));
+  if (text == std::string(kMaxIdFileBytes, '\0')) return BuildSparseIdFile(file_system);
   return ParseIdFile(text);
 }
 
-// `record` with the current inodes of the file `name` and of the directory.
-Result<IdFile> BuildIdFile(FileSystem& file_system, const std::string& name,
-                           const DirectoryIdRecord& record) {
-  const Result<InodeIdentity> file = file_system.GetInodeIdentity(name);
+Result<std::optional<IdFile>> ReplaceWithSparseIdFile(FileSystem& file_system) {
+  COFLOW_STORE_TRY(file_system.Remove(kDirectoryIdFileName));
+  COFLOW_STORE_TRY(file_system.SyncDirectory());
+  const Result<FileRef> file = file_system.Open(kDirectoryIdFileName, OpenMode::kCreate);
   COFLOW_STORE_TRY(file);
-  return file_system.GetInodeIdentity(".").map([&](const InodeIdentity& directory) {
-    return IdFile{record, *file, directory};
-  });
+  COFLOW_STORE_TRY((*file)->Truncate(kMaxIdFileBytes));
+  COFLOW_STORE_TRY((*file)->Sync());
+  COFLOW_STORE_TRY(file_system.SyncDirectory());
+  return BuildSparseIdFile(file_system);
 }
 
 Result<> WriteIdFile(FileSystem& file_system, const std::string& name, OpenMode mode,
@@ -162,11 +185,11 @@ DirectoryOrigin DirectoryIdWriter::Start(const std::optional<DirectoryIdRecord>&
   const bool is_kept = recorded && origin == DirectoryOrigin::kKept;
   record_ = {is_kept ? recorded->id : new_id, position};
   const SaveResult result = SaveIdFile(*file_system_, record_);
-  // The old id would be valid again once the log has grown to its position.
+  // The old id would be valid again once the log has grown to its position. Without a file, each
+  // restart would take the directory's vote.
   if (!result.saved && !is_kept) {
-    std::ignore = file_system_->Remove(kDirectoryIdFileName).and_then([this] {
-      return file_system_->SyncDirectory();
-    });
+    if (const auto sparse = ReplaceWithSparseIdFile(*file_system_).value_or(std::nullopt))
+      record_.id = sparse->record.id;
   }
   has_failed_ = !result.is_replaced;
   if (has_failed_) ScheduleRewrite();

@@ -160,6 +160,18 @@ TEST_F(DirectoryIdTest, IdWithoutAFileIsStoredOnceTheDiskHasSpace) {
   EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kKept);
 }
 
+TEST_F(DirectoryIdTest, IdWithoutAFreeBlockSurvivesRestartsButNoCopy) {
+  ASSERT_TRUE(disk->Remove(kDirectoryIdFileName));
+  disk->SetCapacity(0);
+  EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kReplaced);
+  first_id = store->GetDirectoryId();
+  disk->LosePower(1);
+  EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kKept);
+  disk->RestoreFiles(disk->TakeSnapshot());
+  ASSERT_EQ(Restart(), "");
+  EXPECT_NE(store->GetDirectoryId(), first_id);
+}
+
 TEST_F(DirectoryIdTest, AdoptionKeepsTheIdOfACleanlyStoppedDirectory) {
   CommitRecord(1);
   StopCleanly(*store, executor);
