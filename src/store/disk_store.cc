@@ -51,7 +51,10 @@ class LogAndBlobStore final : public DiskStore {
       replay_sequence_ = record->GetSequence();
       visitor(record->GetGroup(), record->GetEntry().record,
               record->HasPayload() ? record : nullptr);
-      if (!marked_failure_) marked_failure_ = record->GetIoError();
+      if (std::optional<Error> error = record->GetIoError()) {
+        if (!marked_failure_) marked_failure_ = std::move(error);
+        log_.StopWriting();
+      }
     }
   }
 

@@ -150,7 +150,7 @@ void Log::Enqueue(Change change) {
 }
 
 void Log::StartNextWrite() {
-  if (is_writing_) return;
+  if (is_writing_ || is_stopped_) return;
   if (write_error_) {
     if (IsDiskFull() && std::exchange(is_reclaim_due_, false)) StartReclaimingWrite();
     if (!is_writing_ && std::exchange(is_retry_due_, false)) {

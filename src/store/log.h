@@ -28,6 +28,8 @@ class Log {
     index_.MarkReplaced(group, sequence, appended_sequence_);
   }
   void RequestSync();
+  // Nothing more is written, so nothing more becomes durable.
+  void StopWriting() { is_stopped_ = true; }
   [[nodiscard]] LogSequence GetAppendedSequence() const { return appended_sequence_; }
   [[nodiscard]] LogSequence GetDurableSequence() const { return durable_sequence_; }
   [[nodiscard]] std::optional<Error> GetWriteError() const;
@@ -204,6 +206,7 @@ class Log {
   FrameCursor frame_cursor_{UINT64_MAX};  // The recovery was the first pass.
   uint64_t idle_check_count_ = 0;         // Since the end of the last pass.
 
+  bool is_stopped_ = false;
   std::optional<Error> write_error_;
   uint64_t failed_write_count_ = 0;  // Since the last success.
   bool is_retry_due_ = false;

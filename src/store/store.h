@@ -78,7 +78,7 @@ class Store {
   // Visits the live records of earlier incarnations, each group's in the order of Append. Called
   // once, first. The visitor may call GetBlob and MarkReplaced, but nothing that writes.
   // If its last read of a payload has an I/O error, the disk has failed, so the node does not
-  // start.
+  // start, and nothing that it writes becomes durable.
   virtual void Replay(const RecordVisitor& visitor) = 0;
   // For the visitor: the sequence of the record that it is visiting.
   [[nodiscard]] virtual LogSequence GetReplaySequence() const { return 0; }

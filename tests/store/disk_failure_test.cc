@@ -35,6 +35,8 @@ TEST_F(DiskFailureTest, ReadErrorDuringTheReplayFailsThatStartOnly) {
   EXPECT_EQ(ReplayContents(*store), (Contents{{1, {"record unreadable"}}}));
   EXPECT_TRUE(store->GetDiskFailure());
   for (const FileInfo& file : files) ASSERT_TRUE(disk->Rename(file.name + ".hidden", file.name));
+  store->Drop({1});  // What a node concludes from an incomplete replay.
+  EXPECT_FALSE(Sync());
   ASSERT_EQ(Restart(), "");
   EXPECT_EQ(ReplayContents(*store), (Contents{{1, {"record payload"}}}));
   EXPECT_FALSE(store->GetDiskFailure());
