@@ -152,6 +152,40 @@ TEST_F(DuplicateDaemonTest, ReplacedDaemonDoesNotDenyACoflowOfItsReplacement) {
   ExpectUnavailableRead(coflow, "another daemon");
 }
 
+TEST_F(DuplicateDaemonTest, ReplacedDaemonReturnsNoFlowThatItsReplacementHasReleased) {
+  for (const size_t host_count : {2, 3, 6}) {
+    for (const Duration idle_time : {0ms, 100ms, 10'000ms}) {
+      SCOPED_TRACE(testing::Message() << host_count << " " << idle_time / 1ms);
+      StartCluster(host_count);
+      const Coflow coflow = StoreCoflow();
+      cluster->RunFor(idle_time);
+      ASSERT_TRUE(IsReadable(coflow));
+      GetHost(0).SwapMachine();
+      StartHosts({0});
+      ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+      GetHost(0).SwapMachine();
+      ExpectUnavailableRead(coflow, "another daemon");
+    }
+  }
+}
+
+TEST_F(DuplicateDaemonTest, OnlyAReadAfterTheLeaseAsksTheWitnesses) {
+  int check_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    const bool is_check = HasFrame<WitnessOpenFrame>(
+        datagram, [](const auto& frame) { return frame.owner == 0 && frame.ballot.epoch == 0; });
+    return !is_check || ++check_count > 3;  // The first check is lost.
+  });
+  const Coflow coflow = StoreCoflow();
+  EXPECT_TRUE(IsReadable(coflow));
+  EXPECT_EQ(check_count, 0);
+  cluster->RunFor(1s);
+  const Time start_time = cluster->GetTime();
+  for (int count = 0; count < 5; ++count) EXPECT_TRUE(IsReadable(coflow));
+  EXPECT_LT(cluster->GetTime(), start_time + 100ms);
+  EXPECT_EQ(check_count, 6);
+}
+
 TEST_F(DuplicateDaemonTest, RandomOverlapsLoseNoFlow) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     SCOPED_TRACE(seed);

@@ -100,6 +100,7 @@ void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
   ++last_sequence_;
   FactChange change{id, {group_.GetEpoch(), last_sequence_}, std::move(value), last_sequence_};
   uncommitted_changes_.push_back(change);
+  lease_.HandleChange(services_.now);
   table_.ApplyChange(id, change.version, change.value);
   table_.AdvanceWatermark(GetCompleteVersion());
   for (WitnessLink& link : group_.GetLinks()) {
@@ -163,10 +164,21 @@ void FactLog::RecommitFacts(CoflowKey key, FactKind kind, std::function<void()> 
 }
 
 void FactLog::ConfirmCurrent(std::function<void()> callback) {
-  if (!IsCaughtUp()) return;
+  if (IsCaughtUp()) RenewLease(std::move(callback));
+}
+
+void FactLog::RenewLease(std::function<void()> callback) {
   // An idle owner notices a later ballot or a lost witness only when it writes.
-  if (uncommitted_changes_.empty()) ApplyChange(kEndFactId, nullptr);
-  ballot_check_.StartCheck(std::move(callback));
+  if (IsCaughtUp() && uncommitted_changes_.empty()) ApplyChange(kEndFactId, nullptr);
+  ballot_check_.StartCheck([this, time = services_.now, callback = std::move(callback)] {
+    lease_.Renew(time);
+    callback();
+  });
+}
+
+bool FactLog::NeedsLeaseRenewal() const {
+  return !lease_.IsValid(services_.now) &&
+         services_.now - services_.options.outcome_timeout < group_.GetStallTime();
 }
 
 std::optional<CoflowKey> FactLog::TakeNextKey(std::optional<CoflowKey>& cursor) const {
@@ -239,12 +251,17 @@ void FactLog::HedgeCommit() {
 void FactLog::AdvanceCommit() {
   if (group_.GetEpoch() == 0) return;
   for (const auto& call : std::exchange(deferred_calls_, {})) call();
-  if (!std::exchange(has_reported_epoch_, true)) callbacks_.on_first_epoch();
+  const uint64_t previous_epoch = std::exchange(last_epoch_, group_.GetEpoch());
+  if (previous_epoch == 0) callbacks_.on_first_epoch();
+  // A simulated cluster starts without earlier incarnations.
+  const bool may_have_predecessor = previous_epoch != 0 || !services_.options.get_verified_boot_id;
+  if (previous_epoch != last_epoch_ && may_have_predecessor) lease_.HandleElection(services_.now);
 
   committed_sequence_ = std::max(committed_sequence_, group_.GetQuorumSequence(last_sequence_));
   while (!uncommitted_changes_.empty() &&
          uncommitted_changes_.front().sequence <= committed_sequence_) {
     uncommitted_changes_.pop_front();
+    lease_.HandleCommit();
     commit_time_ = services_.now;
   }
   while (!hedge_times_.empty() && hedge_times_.begin()->second <= committed_sequence_) {

@@ -12,6 +12,7 @@
 
 #include "core/replication/ballot_check.h"
 #include "core/replication/history_commands.h"
+#include "core/replication/read_lease.h"
 
 namespace coflow {
 
@@ -107,6 +108,11 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   // then does the absence of a fact mean that it was erased. It can drop `callback`, so the
   // caller's peer must repeat its request.
   void ConfirmCurrent(std::function<void()> callback);
+  // The same, but also during the catch-up, and so without that meaning of an absent fact.
+  void RenewLease(std::function<void()> callback);
+  // False also after outcome_timeout without a quorum, when a renewal would only delay the read.
+  [[nodiscard]] bool NeedsLeaseRenewal() const;
+  [[nodiscard]] Time GetPredecessorLeaseExpiry() const { return lease_.GetPredecessorExpiry(); }
   // Set for good once another daemon has replaced this one, whose table is then outdated.
   [[nodiscard]] std::optional<Error> GetFencingError() const;
 
@@ -186,6 +192,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   WitnessGroup group_;
   BallotCheck ballot_check_;
   HistoryCommands commands_;
+  ReadLease lease_;
 
   CatchUpState state_ = CatchUpState::kMerging;
   FactGroups claims_;
@@ -195,7 +202,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   bool has_history_ = false;     // A merged replica had a watermark.
   bool assume_current_ = false;  // Of this incarnation's RecoverHistory.
   bool is_draining_ = false;
-  bool has_reported_epoch_ = false;  // See Callbacks::on_first_epoch.
+  uint64_t last_epoch_ = 0;  // That AdvanceCommit has seen.
   uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;
   LogSequence rewritten_log_sequence_ = 0;

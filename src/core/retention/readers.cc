@@ -152,12 +152,13 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   if (holding != nullptr && !has_ended && view.GetState() == ViewState::kFinished)
     return std::nullopt;
   if (operation.kind >= Kind::kRelease) return AdvanceRelease(handle, operation);
-  // A daemon that has replaced this one unnoticed can have received the flows.
-  if (holding == nullptr && view.GetOutcome().IsSuccess() && view.GetFlowCount() != 0U &&
-      !view.spec.recomputable && AwaitsConfirmation(handle, operation)) {
-    return std::nullopt;
-  }
   if (auto error = facts_.GetFencingError()) return std::move(*error);
+  // A daemon that has replaced this one unnoticed can have received the flows, or released them.
+  const bool needs_confirmation = holding == nullptr
+                                      ? view.GetOutcome().IsSuccess() && view.GetFlowCount() != 0U
+                                      : facts_.NeedsLeaseRenewal();
+  if (needs_confirmation && !view.spec.recomputable && AwaitsConfirmation(handle, operation))
+    return std::nullopt;
   if (holding != nullptr && owner_check_.DefersRead(*holding)) return std::nullopt;
   if (holding != nullptr && holding->state == HoldingState::kSealed) {
     if (!std::exchange(operation.has_searched_outcome, true)) outcome_search_.StartSearch(*holding);
@@ -167,16 +168,21 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
 }
 
 bool Readers::AwaitsConfirmation(RequestHandle handle, Operation& operation) {
-  if (operation.confirmation_expiry == kNever) {
-    operation.confirmation_expiry = services_.now + services_.options.outcome_timeout;
-    facts_.ConfirmCurrent([this, handle, key = operation.view->key] {
+  const Duration timeout = services_.options.outcome_timeout;
+  if (operation.confirmation_expiry == kNever)
+    operation.confirmation_expiry = services_.now + timeout;
+  if (services_.now < operation.confirmation_expiry &&
+      services_.now >= operation.next_confirmation_time) {
+    const Duration elapsed = timeout - (operation.confirmation_expiry - services_.now);
+    operation.next_confirmation_time = services_.now + elapsed + 4 * facts_.GetCommitLatency();
+    facts_.RenewLease([this, handle, key = operation.view->key] {
       if (Operation* waiting = operations_.Find(key, handle))
         waiting->confirmation_expiry = services_.now;
       NoteChange(key);
     });
   }
   if (services_.now >= operation.confirmation_expiry) return false;
-  operation.timer.Set(operation.confirmation_expiry);
+  operation.timer.Set(std::min(operation.next_confirmation_time, operation.confirmation_expiry));
   return true;
 }
 
@@ -241,10 +247,13 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
         [this, handle, is_written, key = view.key] {
           Operation* release = operations_.Find(key, handle);
           if (release == nullptr) return;
-          if (is_written && release->kind == Kind::kRelease) {
-            // The Receipts leave now. A job at its senders' quotas sends again after the reply.
-            release->reply_time = services_.now + 2 * kLazyDelay;
-            release->timer.Set(release->reply_time);
+          // The Receipts leave now. A job at its senders' quotas sends again after the reply.
+          const Duration delay = release->kind == Kind::kRelease ? 2 * kLazyDelay : Duration{};
+          const Time reply_time =
+              std::max(services_.now + delay, facts_.GetPredecessorLeaseExpiry());
+          if (is_written && reply_time > services_.now) {
+            release->reply_time = reply_time;
+            release->timer.Set(reply_time);
           } else if (is_written) {
             operations_.Erase(key, handle);
             services_.environment.SendReply(handle, Done{});

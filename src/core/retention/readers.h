@@ -50,11 +50,13 @@ class Readers {
     CollectionVersion collection_version;  // For which a read's `next_index` and `data` are valid.
     Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
-    Time reply_time = kNever;  // Of a lazy release that is committed.
+    Time reply_time = kNever;  // Of a release that is committed.
     bool has_searched_outcome = false;
-    size_t missing_count = 0;           // In the manifest, when a read last waited for a flow.
-    Time expiry = kNever;               // Of the current wait.
-    Time confirmation_expiry = kNever;  // See AwaitsConfirmation.
+    size_t missing_count = 0;  // In the manifest, when a read last waited for a flow.
+    Time expiry = kNever;      // Of the current wait.
+    // See AwaitsConfirmation.
+    Time confirmation_expiry = kNever;
+    Time next_confirmation_time = Time::min();
     Timer timer;
   };
 
@@ -69,7 +71,7 @@ class Readers {
   [[nodiscard]] NodeReply ReadUnrecordedFlows(Operation& operation) const;
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;
-  // Starts one FactLog::ConfirmCurrent. Returns false once that has succeeded or timed out.
+  // Repeats FactLog::RenewLease. Returns false once that has succeeded or timed out.
   bool AwaitsConfirmation(RequestHandle handle, Operation& operation);
   // The host that may yet return an absent flow.
   [[nodiscard]] std::optional<HostId> FindSource(const ManifestFlow& flow) const;

@@ -1,0 +1,12 @@
+#!/usr/bin/python3
+"""B3: replaced_daemon_returns_released_flow, with a first daemon that no datagram reaches (K1010).
+
+--control omits the replacement, and the isolated daemon must then return the flow.
+"""
+
+from functools import partial
+
+from replaced_daemon_returns_released_flow import check_read
+from support import run_scenario
+
+run_scenario(partial(check_read, is_isolated=True), __doc__)
