@@ -57,6 +57,27 @@ TEST_F(MissingFlowTest, OldDiskDoesNotMakeAReleasedFlowMissing) {
   EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})), ErrorCode::kOutcomeUnknown);
 }
 
+// The miss is then much older than the deadline.
+TEST_F(MissingFlowTest, ForgottenFlowOfACancelledCoflowIsNotMissing) {
+  coflow = Create(0, {.timeout = 1h, .flows = coflow.flows});
+  coflow.spec.retention = 1h;
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 100);
+  cluster->RunFor(1s);
+  ASSERT_EQ(GetError(GetHost(0).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  ASSERT_THAT(ReadVerified(coflow, 1, 100), ElementsAre(1));
+  ReleaseAndForget();
+  EXPECT_THAT(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})),
+              testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
+}
+
+TEST_F(MissingFlowTest, RestartDoesNotMakeADeliveredRecomputableFlowMissing) {
+  coflow.spec.recomputable = true;
+  DeliverFlow();
+  Restart(1);
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(MissingFlowTest, ReceiverWithoutTheListNamesTheFlowsOfARecentMiss) {
   GetHost(1).Kill();
   Open(coflow);

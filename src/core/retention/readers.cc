@@ -365,7 +365,7 @@ NodeReply Readers::ReadUnrecordedFlows(Operation& operation) const {
   const bool is_recent_miss =
       view.GetOutcome().IsFailure(view.spec) && deadline &&
       services_.now < *deadline + services_.options.retry_period / 2 &&
-      !inventory_.GetRecoveryMarker().MayHaveLostFacts(view.spec, *deadline);
+      !inventory_.GetRecoveryMarker().MayHaveLostRecord(view.spec, *deadline);
   const std::vector<FlowId> late_ids = lead_.ListOwnLateFlows(view.key);
   for (const FlowId id : operation.flow_ids) {
     if (!is_recent_miss && !std::ranges::binary_search(late_ids, id))

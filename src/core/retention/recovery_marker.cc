@@ -35,9 +35,18 @@ void RecoveryMarker::WriteFact() {
 
 bool RecoveryMarker::MayHaveLostFacts(const CoflowSpec& spec, Time deadline) const {
   if (!start_time_ || spec.recomputable || IsCurrentLead(services_, spec)) return false;
-  // The lead's clock has measured the age.
+  return GetEarliestStartTime(spec, deadline) < *start_time_;
+}
+
+bool RecoveryMarker::MayHaveLostRecord(const CoflowSpec& spec, Time deadline) const {
+  if (!spec.recomputable) return MayHaveLostFacts(spec, deadline);
+  return !IsCurrentLead(services_, spec) && GetEarliestStartTime(spec, deadline) < node_start_time_;
+}
+
+// The lead's clock has measured the age.
+Time RecoveryMarker::GetEarliestStartTime(const CoflowSpec& spec, Time deadline) const {
   const Duration age = services_.now - (deadline - spec.timeout);
-  return services_.now - Scale(age, 1 + 2 * kClockRateTolerance) < *start_time_;
+  return services_.now - Scale(age, 1 + 2 * kClockRateTolerance);
 }
 
 }  // namespace coflow

@@ -17,8 +17,11 @@ class RecoveryMarker {
   // Whether a recovery can have lost facts about a coflow with this `deadline` on this host's
   // clock.
   [[nodiscard]] bool MayHaveLostFacts(const CoflowSpec& spec, Time deadline) const;
+  // The same, or it is recomputable, and so has no facts, and may be older than this incarnation.
+  [[nodiscard]] bool MayHaveLostRecord(const CoflowSpec& spec, Time deadline) const;
 
  private:
+  [[nodiscard]] Time GetEarliestStartTime(const CoflowSpec& spec, Time deadline) const;
   void WriteFact();
 
   NodeServices& services_;
