@@ -176,6 +176,9 @@ TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrad
   EXPECT_FALSE(IsReadable(first));
   // No host has a record of the release.
   EXPECT_EQ(cluster->SumMetrics().orphaned_flows, 2U);
+  for (const HostId host : {1, 2}) GetHost(host).PruneOrphans();
+  cluster->RunFor(5s);
+  EXPECT_EQ(cluster->SumMetrics().held_copies, 0U);
   InstallLog(0, MakeReceiverLog({first}));
   RunAllHosts(5s);
   EXPECT_FALSE(IsReadable(first));
@@ -190,7 +193,42 @@ TEST_F(ConversionTest, BackupFromBeforeTheSuccessUndoesNoRelease) {
   InstallLog(0, log);
   RunAllHosts(300s);
   EXPECT_FALSE(IsReadable(first));
-  EXPECT_EQ(GetHost(0).GetMetrics().inbound_coflows, 0U);
+  GetHost(0).PruneOrphans();
+  cluster->RunFor(5s);
+  EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
+}
+
+TEST_F(ConversionTest, CoflowThatIsNewerThanARefusedBackupIsRebuiltOnAnEmptyDisk) {
+  InstallLog(0, MakeReceiverLog({first, second}));
+  InstallCopies(second);
+  RunAllHosts(5s);
+  InstallLog(0, MakeReceiverLog({first}));
+  DropFrames<WitnessPageFrame>(INT_MAX);
+  for (int count = 0; count < 8; ++count) {
+    RunAllHosts(2s);
+    GetHost(0).Kill();
+  }
+  cluster->GetFabric().SetFilter(nullptr);
+  RunAllHosts(5s);
+  ExpectRefusal(second);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(second));
+}
+
+// No other host has these bytes, and the earlier release no longer opens the directory.
+TEST_F(ConversionTest, FlowsOfARefusedDirectoryCanBeExported) {
+  Coflow other_part = first;
+  other_part.flows.resize(1);
+  other_part.flows[0].id = 100;
+  InstallLog(0, MakeReceiverLog({other_part, second}));
+  RunAllHosts(10s);
+  InstallLog(0, MakeReceiverLog({first}));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    RunAllHosts(5s);
+    ExpectRefusal(first);
+    ExpectOrphans(0, first, 2, kFlowBytes, OrphanCause::kNoManifest);
+    GetHost(0).Kill();
+  }
 }
 
 TEST_F(ConversionTest, NewDiskWhoseRecordsWereAllDroppedIsNoRollback) {

@@ -5,6 +5,7 @@
 
 #include "sim/cluster.h"
 #include "wire/frame_codec.h"
+#include "wire/key.h"
 
 namespace coflow {
 
@@ -79,8 +80,9 @@ class ScenarioTest : public testing::Test {
     return statuses;
   }
   // Reads on `host`, checks every byte, and returns the sorted ids.
-  std::vector<FlowId> ReadVerified(const Coflow& coflow, HostId host, uint64_t flow_size) {
-    const Log log = GetHost(host).Submit(ReadRequest{coflow.spec});
+  std::vector<FlowId> ReadVerified(const Coflow& coflow, HostId host, uint64_t flow_size,
+                                   bool allow_unknown_status = false) {
+    const Log log = GetHost(host).Submit(ReadRequest{coflow.spec, {}, allow_unknown_status});
     const auto* data = Finish(log).GetLast<FlowData>();
     std::vector<FlowId> ids;
     for (const StoredFlow& flow : data == nullptr ? std::vector<StoredFlow>() : data->flows) {
@@ -122,6 +124,35 @@ class ScenarioTest : public testing::Test {
     GetHost(host).Kill();
     if (wipe_disk) GetHost(host).GetFileSystem().Wipe();
     ASSERT_TRUE(GetHost(host).Start());
+  }
+
+  std::vector<OrphanReport> ListOrphans(HostId host) {
+    std::vector<OrphanReport> orphans;
+    for (std::optional<CopyId> after;; after = orphans.back().id) {
+      const auto page = GetHost(host).GetNode().ListOrphans(GetHost(host).GetLocalTime(), after);
+      if (page.empty()) return orphans;
+      EXPECT_LE(page.size(), kMaxOrphanPageSize);
+      orphans.insert(orphans.end(), page.begin(), page.end());
+    }
+  }
+  // Checks the gauges, and every byte of flows 0 to `flow_count` - 1.
+  void ExpectOrphans(HostId host, const Coflow& coflow, size_t flow_count, uint64_t size,
+                     OrphanCause cause) {
+    std::set<FlowId> flow_ids;
+    for (const OrphanReport& orphan : ListOrphans(host)) {
+      EXPECT_TRUE(flow_ids.insert(orphan.id.flow_id).second);
+      EXPECT_EQ(orphan.id.key, ComputeKey(coflow.spec));
+      EXPECT_EQ(orphan.cause, cause);
+      ASSERT_EQ(orphan.size, size);
+      const Result<PayloadRef> payload = GetHost(host).GetNode().GetOrphanPayload(orphan.id);
+      std::vector<std::byte> bytes(size);
+      ASSERT_TRUE(payload && (*payload)->Read(0, bytes));
+      EXPECT_EQ(ComputeChecksum(bytes), orphan.id.checksum);
+      EXPECT_TRUE(MakeContent(orphan.id.flow_id, size).MatchesBytes(0, bytes));
+    }
+    EXPECT_EQ(flow_ids.size(), flow_count);
+    EXPECT_EQ(GetHost(host).GetMetrics().orphaned_flows, flow_count);
+    EXPECT_EQ(GetHost(host).GetMetrics().orphaned_bytes, flow_count * size);
   }
 
   // Runs `coflow init` on `host`, and returns its error.

@@ -64,34 +64,6 @@ class OrphanTest : public QuorumTest {
   }
 
   uint64_t CountOrphans(HostId host) { return GetHost(host).GetMetrics().orphaned_flows; }
-  std::vector<OrphanReport> ListOrphans(HostId host) {
-    std::vector<OrphanReport> orphans;
-    for (std::optional<CopyId> after;; after = orphans.back().id) {
-      const auto page = GetHost(host).GetNode().ListOrphans(GetHost(host).GetLocalTime(), after);
-      if (page.empty()) return orphans;
-      EXPECT_LE(page.size(), kMaxOrphanPageSize);
-      orphans.insert(orphans.end(), page.begin(), page.end());
-    }
-  }
-  // Checks the gauges, and every byte of flows 0 to `flow_count` - 1.
-  void ExpectOrphans(HostId host, const Coflow& coflow, size_t flow_count, uint64_t size,
-                     OrphanCause cause) {
-    std::set<FlowId> flow_ids;
-    for (const OrphanReport& orphan : ListOrphans(host)) {
-      EXPECT_TRUE(flow_ids.insert(orphan.id.flow_id).second);
-      EXPECT_EQ(orphan.id.key, ComputeKey(coflow.spec));
-      EXPECT_EQ(orphan.cause, cause);
-      ASSERT_EQ(orphan.size, size);
-      const Result<PayloadRef> payload = GetHost(host).GetNode().GetOrphanPayload(orphan.id);
-      std::vector<std::byte> bytes(size);
-      ASSERT_TRUE(payload && (*payload)->Read(0, bytes));
-      EXPECT_EQ(ComputeChecksum(bytes), orphan.id.checksum);
-      EXPECT_TRUE(MakeContent(orphan.id.flow_id, size).MatchesBytes(0, bytes));
-    }
-    EXPECT_EQ(flow_ids.size(), flow_count);
-    EXPECT_EQ(CountOrphans(host), flow_count);
-    EXPECT_EQ(GetHost(host).GetMetrics().orphaned_bytes, flow_count * size);
-  }
   bool PruneOrphans(HostId host, const Coflow& coflow) {
     const bool has_pruned = GetHost(host).GetNode().PruneOrphans(GetHost(host).GetLocalTime(),
                                                                  ComputeKey(coflow.spec), 0);

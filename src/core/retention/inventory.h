@@ -72,7 +72,7 @@ struct Holding {
   // The stored flows that only orphan_retention or a job frees, or null if there are none.
   [[nodiscard]] const Manifest* FindOrphanedFlows() const {
     const Manifest* flows =
-        state == HoldingState::kSuspended ? manifest.get() : orphaned_flows.get();
+        state == HoldingState::kSuspended || is_refused ? manifest.get() : orphaned_flows.get();
     return is_orphaned && flows != nullptr && flows->CountFlows(FlowState::kStored) > 0 ? flows
                                                                                         : nullptr;
   }
@@ -114,6 +114,7 @@ struct Holding {
   std::vector<ManifestFlow> removed_flows;  // While it is open: those that were absent before.
   // It has no sealed manifest, and nothing shows that it has never had one or was released.
   bool is_orphaned = false;
+  bool is_refused = false;                   // It stays kRestored; see Migration::GetRefusal.
   std::unique_ptr<Manifest> orphaned_flows;  // Once such a holding is expiring. No Read gets them.
   FlowStorage storage;
   // Listed, and not stored when the coflow ended. Absent if the manifest was sealed, or this host

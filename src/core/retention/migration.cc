@@ -90,10 +90,17 @@ void Migration::RefuseDirectory() {
   refusal_ = MakeError(ErrorCode::kUnavailable,
                        "the data directory was last written by release 0.3.0 or earlier, but host "
                        "{} has already run a later release, and a rollback is not supported; start "
-                       "it with its upgraded directory, or with an empty one",
+                       "it with its upgraded directory, or with an empty one, once `coflow orphans "
+                       "export` has saved the flows that it has received",
                        services_.options.host)
                  .value();
   services_.environment.ReportDiskFailure(*refusal_);
+  for (const auto& [key, coflow] : coflows_) {
+    Holding* holding = inventory_.FindHolding(key);
+    if (holding == nullptr || holding->state != HoldingState::kRestored) continue;
+    holding->is_refused = holding->is_orphaned = true;
+    inventory_.NoteChange(key);
+  }
 }
 
 void Migration::DropRecords() {

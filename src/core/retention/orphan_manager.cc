@@ -18,7 +18,7 @@ void OrphanManager::FinishReplay() {
 }
 
 void OrphanManager::HandleChange(const Holding& holding) {
-  if (holding.state == HoldingState::kRestored) return;
+  if (holding.state == HoldingState::kRestored && !holding.is_refused) return;
   const OrphanTable::Id id{holding.key, services_.options.host};
   const Manifest* flows = holding.FindOrphanedFlows();
   if (flows == nullptr) return table_.RemoveEntry(id);
