@@ -70,6 +70,20 @@ TEST_F(DrainedWitnessTest, UndrainRestoresTheQuorum) {
   EXPECT_EQ(GetError(LaunchLocalFlow().sends[0]), std::nullopt);
 }
 
+// Host 2 has left the set, which cannot change without host 1.
+TEST_F(DrainedWitnessTest, UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery) {
+  const Coflow coflow = StoreCoflow();
+  ASSERT_TRUE(DrainHost(2));
+  GetHost(1).Kill();
+  cluster->RunFor(15s);
+  GetHost(2).SetDraining(false);
+  EXPECT_NE(GetError(LaunchCoflow().sends[0]), std::nullopt);
+  EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
+  ASSERT_TRUE(RecoverHistory(0));
+  EXPECT_EQ(GetError(LaunchLocalFlow().sends[0]), std::nullopt);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
 // K777.
 TEST_F(DrainedWitnessTest, SecondDrainFails) {
   const Coflow released = StoreCoflow();

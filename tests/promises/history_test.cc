@@ -86,8 +86,8 @@ class HistoryTest : public QuorumTest, public testing::WithParamInterface<Mistak
     ExpectQuarantine(early);
     for (const Coflow& coflow : {late, early_released, late_released})
       EXPECT_FALSE(IsReadable(coflow));
-    const NodeMetrics holder = GetHost(7).GetMetrics();
-    EXPECT_GT(holder.held_copies + holder.orphaned_flows, 0U);
+    cluster->RunFor(30s);
+    ExpectOrphans(7, late, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
   }
 
   Coflow early, early_released, late, late_released;
@@ -124,6 +124,48 @@ TEST_P(HistoryTest, HostThatLosesItsDiskAgainFindsBothOnTheWitnesses) {
   Restart(0);
   ASSERT_TRUE(RecoverHistory(0));
   ExpectRecoveredFlows();
+}
+
+// Host 9 has the only copy of the early flow.
+TEST_P(HistoryTest, HolderThatIsHeardFirstKeepsItsCopy) {
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source < 8 || !HasFrame<WitnessStateFrame>(datagram);
+  });
+  HealCluster();
+  cluster->RunFor(30s);
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(30s);
+  Restart(0);
+  ASSERT_TRUE(RecoverHistory(0));
+  ExpectRecoveredFlows();
+}
+
+TEST_P(HistoryTest, RecoverySurvivesAFaultAtAnyTime) {
+  for (const bool is_disk_lost : {false, true}) {
+    for (Duration delay = 0us; delay < 10ms; delay += 1ms) {
+      SCOPED_TRACE(testing::Message() << is_disk_lost << " " << delay.count());
+      SetUp();
+      HealCluster();
+      Restart(0);
+      cluster->RunFor(5s);
+      bool has_started = false;
+      DropFrames<WitnessOpenFrame>(INT_MAX, [&](const WitnessOpenFrame& frame) {
+        has_started |= frame.owner == 0 && frame.ballot.epoch != 0;
+        return false;
+      });
+      GetHost(0).GetNode().RecoverHistory(GetHost(0).GetLocalTime(), false, [](const auto&) {});
+      GetHost(0).Wake();
+      ASSERT_TRUE(cluster->RunUntil([&] { return has_started; }));
+      cluster->GetFabric().SetFilter(nullptr);
+      cluster->RunFor(delay);
+      is_disk_lost ? LoseHost(0) : GetHost(0).LosePower();
+      StartHosts({0});
+      cluster->RunFor(15s);
+      if (GetHistoryState() == HistoryState::kFenced) Restart(0);
+      ASSERT_TRUE(RecoverHistory(0));
+      ExpectRecoveredFlows();
+    }
+  }
 }
 
 TEST_P(HistoryTest, BackupOfASupersededHistoryUndoesNoRelease) {

@@ -228,6 +228,8 @@ TEST_F(LostCommitTest, BackupWithItsOldClusterFileForksNoWitnessSet) {
   cluster->RunFor(20s);
   RemoveHosts({1});
   cluster->RunFor(3s);
+  Restart(0);
+  cluster->RunFor(3s);
   sender = 4;
   const Coflow coflow = StoreCoflow();
   cluster->RunFor(3s);
@@ -262,8 +264,14 @@ TEST_F(LostCommitTest, DiskOfAnEarlierHistoryUndoesNoRelease) {
     RestoreTogether(snapshots);
     ExpectUnavailableRead(coflow, "two histories");
     ASSERT_TRUE(RecoverHistory(0));
-    EXPECT_THAT(GetReadError(coflow),
-                testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
+    if (is_released) {
+      EXPECT_EQ(GetReadError(coflow), ErrorCode::kNotFound);
+    } else {
+      // The later history is inherited, and has no record of the coflow.
+      EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+      cluster->RunFor(30s);
+      ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
+    }
   }
 }
 

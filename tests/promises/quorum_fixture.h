@@ -92,10 +92,7 @@ class QuorumTest : public ScenarioTest {
   }
   void ExpectQuarantine(const Coflow& coflow) {
     EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
-    const Log read =
-        GetHost(0).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true});
-    ASSERT_EQ(GetError(read), std::nullopt);
-    EXPECT_EQ(read->GetLast<FlowData>()->flows.size(), 1U);
+    EXPECT_EQ(ReadVerified(coflow, 0, kFlowBytes, /*allow_unknown_status=*/true).size(), 1U);
   }
   HistoryState GetHistoryState(HostId host = 0) {
     return GetHost(host).GetNode().GetHistoryStatus().state;
