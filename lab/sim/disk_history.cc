@@ -179,9 +179,10 @@ ReadFailureCause DiskHistory::FindCause(const FailedFlowRead& read) {
   if (read.error == ErrorCode::kUnavailable && AwaitsRecovery(read.receiver, read.time))
     return ReadFailureCause::kLostHistory;
   if (HasLostHistory(read.receiver, read)) {
-    // With allow_unknown_status, the receiver must return whatever its manifest names.
+    // The receiver must not call lost what its manifest names, and must return it with
+    // allow_unknown_status.
     const std::span<Checkpoint> checkpoints = ListCheckpoints(Time(), read.time);
-    if (loss || !read.allows_unknown_status ||
+    if (loss || (!read.allows_unknown_status && read.error != ErrorCode::kDataLoss) ||
         (!checkpoints.empty() &&
          !checkpoints.back().disks[read.receiver].GetContents().sealed_keys.contains(read.key)))
       return ReadFailureCause::kLostHistory;
