@@ -34,7 +34,8 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Beating the design's order and victim](victim-selection.md)
 - [When to demote and when to admit](demotion-and-admission.md)
 - [Measuring a port's capacity](measured-capacity.md)
-- [Shedding whole coflows at their leads](shedding.md)
+- [One estimator of the fabric, from delay and loss](fabric-estimator.md)
+- [What admission may take for an overload](admission.md)
 - [Measuring the base round trip](base-round-trip.md)
 - [Shedding by one controller, measured end to end](shedding.md)
 - [Shedding stored coflows in their spec](shedding-in-the-spec.md)
@@ -62,6 +63,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Replays and the handshake](replay-and-handshake.md)
 - [The cipher library and the envelope](cipher.md)
 - [Dead hosts on the local subnet, and other faults of the network stack](dead-neighbours.md)
+- [Leaving a failed path by another source port](source-ports.md)
 - [Offloads and I/O threads](io-threads.md)
 - [One bulk flow](bulk-throughput.md)
 
@@ -69,6 +71,9 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 
 - [Manifests, statuses and releases at witnesses](witnessed-manifests.md)
 - [Changing the witnesses of an absent owner](witness-changes.md)
+- [Directories vote, and nothing waives a vote](directory-votes.md)
+- [What `recover` does to coflows](recovered-coflows.md)
+- [Erasure needs evidence](erasure-evidence.md)
 - [Two synced copies](second-copies.md)
 - [A guaranteed share for repairs](repair-share.md)
 - [Handing over copies, and knowing that a flow is lost](handover-and-search.md)
@@ -84,6 +89,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 
 - [The store](store.md)
 - [Trusting the data directory](data-directory.md)
+- [The id of a data directory](directory-id.md)
 - [Recovering from a full disk](full-disk.md)
 - [Direct writes for a busy log](direct-log-writes.md)
 - [Syncs of wide fan-outs on a shared disk](shared-disks.md)
@@ -108,6 +114,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Metadata and shard ids](request-metadata.md)
 - [Stopping without a failed query](graceful-stop.md)
 - [A Dask shuffle over coflows](dask-shuffle.md)
+- [Hashing Dask's keys by their values](dask-key-hash.md)
 - [The start of a `coflow` command](cli-start.md)
 - [Monitoring and explanations](monitoring.md)
 - [How `coflow doctor` probes peers](doctor-probes.md)
@@ -119,6 +126,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [The independent check of both APIs](independent-check.md)
 - [An independent reading of stored coflows](independent-reading.md)
 - [Fault simulation](fault-simulation.md)
+- [Judging runs with several disk faults](judging-disk-faults.md)
 - [What `bench --faults random` found](fault-bench.md)
 - [The independent promise check](promise-check.md)
 - [The promise check on real processes](promise-check-processes.md)

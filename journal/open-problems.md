@@ -1,7 +1,7 @@
 # Open problems
 
 Missed targets and limits of the design; the README lists the [open bugs](../README.md#known-issues). An entry is deleted when it is solved.
-Its figures were measured on 0.5.0 or earlier.
+Unless an entry names a later build, its figures were measured on 0.5.0 or earlier.
 
 ## Copies and reads
 
@@ -16,16 +16,16 @@ Its figures were measured on 0.5.0 or earlier.
 
 ## Witnesses and the checker
 
-- A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
-  witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
-- A host that has no witnesses yet completes no stored coflow while any other host is silent, unless most hosts saw it being added or
-  `last_initial_host_id` applies. That is [the price](witness-changes.md#finding-the-set-with-an-empty-disk) of never taking a lost disk for a first start.
+- A host with a replaced disk waits for most of its 31 nearest listed hosts, even if its own quorum is up. That is [the price](directory-votes.md) of finding a recovered history.
+- Two lives of one host under 0.5.0 or earlier are ordered by their epochs, which followed the wall clock.
+- `recover`, and the discard of a table that no set names, visit the whole table in one iteration of the event loop.
+- `src/core/replication` has grown from 4,300 lines to 4,750, of which 500 are `init` and `recover`.
+- The simulated operator never lifts a quarantine, and no campaign has a single host.
+- The [directory id](directory-id.md) is untested on NFS, ZFS, F2FS and FUSE.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Listing the lost hosts in `removed_host_ids` ends that.
 - A duplicate host id is reported only once the replaced daemon sends a datagram. If it has never had a fact and runs no job, it sends none, so no counter
   moves and `doctor` passes. The other hosts then see only a restart at a new address.
-- A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
-- The `durability` campaign does not count the omission of a drained host as its removal. Seed 75800068 thus reports the loss of the only copy in a cluster of one host.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 
@@ -37,19 +37,14 @@ An independent, model-run review of the tests found these.
 
 ## Leads that are not reproduced
 
-The independent, model-run tests left these, most of them from reading the code.
+These come from reading the code, and have no test yet.
 
-- After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart, although no checked `Read` failed.
-  In another run, a `Read` gave `outcome_unknown` just after a successful `Send`. Since the fix of K914, neither has recurred in six overlaps with 1,574 acknowledged flows,
-  whose `Read`s came 4 s later. In 400 simulated schedules of two daemons, all 761 complete coflows were readable.
-- `prune` once did not free the holding of a removed lead within 130 s. In 192 simulated combinations of coflows, restarts and old or lost disks, it always did
-  once `removed_host_ids` listed the lead. If the file only omitted the lead, 90 holdings stayed, as [intended](bug-126-lost-lead-leaks-flows.md).
-- Two hosts that 0.5.0 had filled stayed stuck after the first was upgraded.
-- These `many-disks` seeds are undiagnosed: 76107144, 76107174 and 76300753 at commit d9ff6ca9; 76147028, 76157004, 76237105 and 76367066 at e080d01d.
-- In one run each, a Dask merge on an object key that mixes datetimes and a string dropped rows, and one with a column `_partitions` raised `KeyError`. The fix of K984 may cause both.
-- A holder with tombstones (K927) once could not drain while their receiver was down.
-- `gather/lost_announcement_after_failover` saw two handler runs in its setup in 2 of 7 runs, against 0 of 6 at commit d9ff6ca9.
-- `tests/reproductions/history` counts a `Release` that failed with "nothing was released" as possibly effective, which could hide a loss.
+- `recover` merges all replicas of history 0, even one from an earlier life under 0.5.0, whose watermark can then drop manifests. The flows' bytes become orphans.
+- A power loss inside the first sync of `recover` resets the host's own watermark. A second `recover --assume-current` could then adopt an erased fact from a stale replica.
+- A receiver knows only the recorded holder of a lost flow. If its cluster file omits a host that has a mirror, `Read` can fail with `data_loss` and succeed later.
+- For a day after `recover`, a bulk coflow from just after it can be quarantined needlessly if its receiver restarts.
+- After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 700 simulated schedules.
+- `prune` once did not free the holding of a removed lead. It did in 240 simulated combinations; see [erasure-evidence.md](erasure-evidence.md).
 
 ## The independent check
 
@@ -95,6 +90,9 @@ The independent, model-run tests left these, most of them from reading the code.
 
 ## Ports and bulk
 
+- **Since `BurstLimit` was deleted, a saturated gather aggregator over loopback has 73% to 86% on time, against 91% in 0.6.0.** Behind a real 128 KiB buffer it gains 30 points in the simulator; see [the figures](fabric-estimator.md#the-three-deleted-loops).
+- With 10% random loss, `fanin` is 3.5 points below 0.6.0. Under heavy contention for CPUs, goodput behind a policer falls from about 70% to between 41% and 58%, which is undiagnosed.
+- A policer on what a host sends is not measured. A pair of hosts uses one source port at a time, so a cloud's cap on one flow stays, and it does not leave paths that have failed in both directions before its first contact.
 - On seed 1, crossed has 87.9% on time, or 89.0% with `recomputable`, against a target of 91. Free control datagrams would not reach it, and
   no policy that was tried beats the fluid model's; see [the gap](trace-gap.md#what-limits-crossed).
 - With two synced copies, facebook has 87.5% against 88.5, and dense 71.3% against 73.5. Of the admitted, 1.04% and 1.1% to 2.2% miss, against 1%.
@@ -109,7 +107,7 @@ The independent, model-run tests left these, most of them from reading the code.
   same effect in most runs, in tmpfs. Most of those queries are shed after a shorter stall, which is undiagnosed.
 - `BulkThrottle` is slow beside a busy machine's delays: that flow of 4 GB took 21 to 51 s.
 - After a rate halves, stored coflows were 4.7 points below the right setting on one seed of three, and 3.6 with shedding off.
-- The agreement that `PathEstimator` requires of its samples has been run only in the simulator. So has the uplinks' slowdown for resends.
+- The agreement that `PathRate` requires of its samples has been run only in the simulator. So has the uplinks' slowdown for resends.
 - In campaign seed 5201, 3.6% of the admitted gathers missed at an ingress port, in bursts of large single replies. It is undiagnosed.
 - The `incast` workload sends 0.08 probes a flow, twice as many as 0.4.0.
 - One bulk flow on an idle cluster has not been compared with 0.3.0 again.
