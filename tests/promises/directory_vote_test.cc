@@ -316,6 +316,7 @@ TEST_F(DirectoryVoteTest, RecoveredHostThatLosesItsDiskAgainUndoesNoRelease) {
     RestoreFiles(backup);
     cluster->RunFor(40s);
     ExpectUnavailableRead(coflow, "may know of a `coflow recover`");
+    ExpectUnavailableRead(coflow, "only if host 0 has never been recovered");
     cluster->GetFabric().HealPartitions();
     cluster->RunFor(1s);
     EXPECT_THAT(GetReadError(coflow),

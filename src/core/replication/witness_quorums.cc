@@ -232,9 +232,10 @@ HistoryStatus WitnessGroup::Diagnose() const {
   if (is_searching && search_ && GetWitnessSet().Exists() && HasVoterQuorum(*search_)) {
     const std::vector<HostId> hosts = search_->ListSilentHosts();
     return {HistoryState::kNeedsRecovery, hosts,
-            fmt::format("host {} has a new data directory, and most of its nearest hosts (such as "
-                        "hosts {}) are silent, which may know of a `coflow recover`; start them, "
-                        "or remove them from the cluster file",
+            fmt::format("host {0} has a new data directory, and most of its nearest hosts (such as "
+                        "hosts {1}) are silent, which may know of a `coflow recover`; start them, "
+                        "or run `coflow recover` on host {0}; remove them from the cluster file "
+                        "only if host {0} has never been recovered",
                         owner, fmt::join(hosts, ", "))};
   }
   if (GetWitnessSet().Exists() || !search_) return DescribeMissingQuorum();
