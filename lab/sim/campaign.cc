@@ -87,7 +87,7 @@ class SeedRun final : private EventSink {
     if (HasManyDiskFaults()) {
       RemoveViolationsBeyondFaultModel(report);
     } else {
-      recovery_operator_.ReportRemedies(report.violations, scenario_.absent_owners_without_facts);
+      recovery_operator_.ReportRemedies(report.violations);
     }
     report.violations.Merge(violations);
     report.violations.Merge(membership_operator_.GetViolations());

@@ -63,16 +63,13 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, bool is_late,
     host.SetDraining(true);
   }
   host.PruneOrphans();
-  NodeMetrics metrics = host.GetMetrics();
+  const NodeMetrics metrics = host.GetMetrics();
   if ((is_late || CountDrainWork(metrics) > 0) && now < *expiry) {
     return cluster_.GetQueue().Schedule(now + kPollInterval,
                                         [=, this] { DrainHosts(hosts, is_late, expiry); });
   }
   const bool is_drained = CountDrainWork(metrics) == 0;
-  // No deputy replaces the lost witnesses of an absent owner that has never had a fact.
-  if (metrics.witness_facts == 0 && scenario_.HasFaultBetween(now, now))
-    metrics.witnessed_hosts = 0;
-  if (CountDrainWork(metrics) > 0) {
+  if (!is_drained) {
     violations_.Add(
         "progress",
         fmt::format("host {} has not drained: witnessed_hosts {}, required_copies {} and "

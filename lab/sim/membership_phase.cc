@@ -108,7 +108,6 @@ class MembershipGenerator {
     if (running_hosts_.size() <= kMinRunningHostCount) return;
     running_hosts_.erase(host);
     lost_hosts_[host] = time_;
-    if (!HasJob(host)) scenario_.absent_owners_without_facts.insert(host);
     WaitForLossTimeout();
   }
 

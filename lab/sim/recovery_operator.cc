@@ -69,8 +69,7 @@ void RecoveryOperator::PollHosts() {
 void RecoveryOperator::ApplyRemedy(HostId id, const HistoryStatus& status) {
   const Time now = cluster_.GetTime();
   hosts_[id].next_remedy_time = now + kRemedyInterval;
-  remedies_.push_back(
-      {id, hosts_[id].stall_time, now, fmt::format("host {}: {}", id, status.message)});
+  remedies_.push_back({hosts_[id].stall_time, now, fmt::format("host {}: {}", id, status.message)});
   options_.log("operator reads " + remedies_.back().description);
   if (status.state == HistoryState::kFenced) return RestartHost(id);
   status.state == HistoryState::kNeedsInit ? InitializeHost(id) : RecoverHost(id);
@@ -129,11 +128,9 @@ bool RecoveryOperator::HasIntervened(Time start_time, Time end_time) const {
   });
 }
 
-void RecoveryOperator::ReportRemedies(Violations& violations,
-                                      const std::set<HostId>& ignored_hosts) const {
+void RecoveryOperator::ReportRemedies(Violations& violations) const {
   if (options_.is_early) return;
   for (const Remedy& remedy : remedies_) {
-    if (ignored_hosts.contains(remedy.host)) continue;
     violations.Add("progress",
                    fmt::format("single disk faults needed an operator at {:.3f} s; {}",
                                ToSeconds(remedy.time.time_since_epoch()), remedy.description));

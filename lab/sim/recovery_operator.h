@@ -26,12 +26,11 @@ class RecoveryOperator {
   [[nodiscard]] bool HasIntervened(Time start_time = {}, Time end_time = kNever) const;
   [[nodiscard]] size_t GetRemedyCount() const { return remedies_.size(); }
   // Reports each remedy that a healthy cluster needed, unless an early one can have caused that.
-  void ReportRemedies(Violations& violations, const std::set<HostId>& ignored_hosts = {}) const;
+  void ReportRemedies(Violations& violations) const;
   [[nodiscard]] const std::set<HostId>& GetRecoveredHosts() const { return recovered_hosts_; }
 
  private:
   struct Remedy {
-    HostId host = 0;
     Time stall_time;
     Time time;
     std::string description;

@@ -1,8 +1,6 @@
 // The cluster, workload and faults that one seed of the fault campaign selects.
 #pragma once
 
-#include <set>
-
 #include "harness/content.h"
 #include "harness/faults.h"
 #include "sim/cluster_options.h"
@@ -102,8 +100,6 @@ struct Scenario {
   std::vector<Drain> drains;
   std::vector<HostId> initially_absent_hosts;  // Not in the cluster file.
   std::vector<MembershipChange> membership_changes;
-  // Hosts without a job that stay away. No deputy replaces their witnesses meanwhile.
-  std::set<HostId> absent_owners_without_facts;
   // If false, removed_host_ids omits each host that has drained while no other had a fault.
   bool declares_every_removal = true;
   Duration last_heal{};  // Of the first phase.
