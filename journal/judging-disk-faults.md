@@ -79,9 +79,12 @@ If those restores are undeclared and at block level, all but 76367066 and 761570
 | `durability` 104 and 514 | The deputy of a drained and omitted owner lost its quorum, and `lagging_witnesses` stayed at 1 | That replica no longer counts |
 | `many-disks` 228 and 237 | A receiver ran `recover` without a manifest, in the incarnation for which a copy was written, and the holder erased the last copy | `recover` ends the copies' generation |
 | `durability` 100180 | `Read` gave `data_loss` while the receiver's cluster file omitted the holder, and succeeded later | It gives `unavailable` until that holder is declared removed |
-
-One limit remains. No deputy runs for an absent owner that has never had a fact. If two of its witnesses are lost meanwhile, it needs `recover` at its return,
-and its third witness cannot drain until then (`membership` 66, 68 and 99). The checker accepts that, since no data is at stake.
+| `membership` 66, 68 and 99 | No deputy ran for an absent owner without facts, which then needed `recover` and blocked a drain | Deputies run for every owner |
+| `durability` 200718 | An owner resumed a superseded history and confirmed a release there. It then found the recovered history, and discarded its table | It stops with a conflict. [K1003](bug-1003-superseded-history-undoes-release.md) remains while the recovered history is out of reach |
+| `durability` 201775 and 204021 | The gauges were 0 for two seconds although two witnesses had other directories | Those count as lagging |
+| 21 of about 7,500 `standard` seeds from 200001 | A rate limit that was learned from the losses of a fault outlived it, and small coflows missed 1.5 s after the heal | Only the losses of peers that are being heard count |
+| `durability` 201143 | A holder erased the copy of a failed `Send`, which had become the last one | Open: [K1060](bug-1060-copy-of-failed-send-is-erased.md) |
+| `durability` 200199 | A restored replica of an omitted owner kept `lagging_witnesses` at 1 | Open: [K1061](bug-1061-backup-of-omitted-owner-lags.md) |
 
 ## Where the new checker was wrong
 
@@ -93,6 +96,7 @@ and its third witness cannot drain until then (`membership` 66, 68 and 99). The 
 | `many-disks` 673, `durability` 328 and 100725 | A copy had been handed over before the faults, but was still on the disk | A handed-over copy does not count |
 | `many-disks` 1153, 1254, 1363 and 1727 | Faults destroyed every copy. A repeated `Send` wrote another, failed with `outcome_unknown`, and erased it | That copy counts once the receiver has stored it |
 | `durability` 9300067 | A `recover` that had timed out went on, and quarantined the flows | It counts as a recovery |
+| `membership` 200656 and 201145 | It expected an added host to drain while four of its nearest hosts were down, where `init` must refuse | A host that waits for `init` during a fault need not drain |
 | `durability` 101238 | All three disks were emptied within 25 ms, and the receiver had started a new history in between | It follows each history, not each owner |
 
 For the handed-over copies, two wrong guesses came first: to ask the running store for its groups, and to take a second snapshot half a round trip after

@@ -63,13 +63,15 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, bool is_late,
     host.SetDraining(true);
   }
   host.PruneOrphans();
-  const NodeMetrics metrics = host.GetMetrics();
+  NodeMetrics metrics = host.GetMetrics();
   if ((is_late || CountDrainWork(metrics) > 0) && now < *expiry) {
     return cluster_.GetQueue().Schedule(now + kPollInterval,
                                         [=, this] { DrainHosts(hosts, is_late, expiry); });
   }
   const bool is_drained = CountDrainWork(metrics) == 0;
-  if (!is_drained) {
+  // `coflow init` refuses an added host while most of its nearest hosts are down.
+  if (metrics.needs_init > 0 && scenario_.HasFaultBetween(now, now)) metrics.catching_up = 0;
+  if (CountDrainWork(metrics) > 0) {
     violations_.Add(
         "progress",
         fmt::format("host {} has not drained: witnessed_hosts {}, required_copies {} and "
