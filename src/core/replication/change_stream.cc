@@ -102,7 +102,8 @@ void ChangeStream::AwaitAck() {
 
 void ChangeStream::HandleTimeout() {
   constexpr int kAttemptsBeforeMtuCheck = 3;
-  if (retry_.GetAttemptCount() == kAttemptsBeforeMtuCheck) peers_.CheckPathMtu(witness_);
+  // A check is skipped while the peer looks congested, so one request may not suffice.
+  if (retry_.GetAttemptCount() >= kAttemptsBeforeMtuCheck) peers_.CheckPathMtu(witness_);
   send_index_ = first_index_;
   sync_index_ = first_index_ + changes_.size();
   SendChanges();
