@@ -27,11 +27,11 @@ def add_options(parser) -> None:
     parser.add_argument("--trigger", choices=("size", "lead"), default="size")
 
 
-def check_flow(cluster, options) -> str | None:
+def check_flow(cluster, options, hosts: range = HOSTS) -> str | None:
     import coflow
 
     trigger = None if options.control else options.trigger
-    cluster.start_hosts(HOSTS)
+    cluster.start_hosts(hosts)
     cluster.require_repair()
     flow_ids = range(2, 5000 if trigger == "size" else 2)
     flows = [coflow.ExpectedFlow(0, RECEIVER, SENDER), coflow.ExpectedFlow(1, OTHER_RECEIVER, LEAD)]
@@ -49,7 +49,7 @@ def check_flow(cluster, options) -> str | None:
     try:
         for host in (RECEIVER, *paused_hosts):
             cluster.processes[host].send_signal(signal.SIGSTOP)
-        select_machine(cluster, is_replacement=True, hosts=HOSTS)
+        select_machine(cluster, is_replacement=True, hosts=hosts)
         cluster.start_host(RECEIVER)
         time.sleep(2)
         cluster.processes[RECEIVER].send_signal(signal.SIGSTOP)
@@ -60,7 +60,12 @@ def check_flow(cluster, options) -> str | None:
         time.sleep(4)
     finally:
         first_daemon.kill()
-    was_complete = cluster.get_client(LEAD).get_status(spec).status.value == "complete"
+    try:
+        was_complete = cluster.get_client(LEAD).get_status(spec).status.value == "complete"
+    except coflow.UnavailableError:
+        if hosts == HOSTS:
+            raise
+        was_complete = False
     print("complete while the replacement is paused:", was_complete)
     if trigger == "lead":
         cluster.stop_host(LEAD, signal.SIGKILL)
@@ -83,4 +88,5 @@ def check_flow(cluster, options) -> str | None:
     return None
 
 
-run_scenario(check_flow, __doc__, add_options=add_options)
+if __name__ == "__main__":
+    run_scenario(check_flow, __doc__, add_options=add_options)
