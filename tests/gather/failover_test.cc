@@ -35,6 +35,21 @@ TEST_P(CrashingRequestTest, RequestCrashesTwoReplicas) {
   EXPECT_EQ(calls.size(), 2);
 }
 
+TEST_F(FailoverTest, RequestThatStallsItsHandlerReachesTwoReplicas) {
+  worker_count = 1;
+  Start({.host_count = 6});
+  handler = [&](HostId, const ServiceCall& call) {
+    return Answer{MakeReply(call), call.coflow_id == 1 ? 1h : 1ms};
+  };
+  for (CoflowId id = 100; id > 0; --id) {
+    Launch({.id = (id + 30) % 100, .timeout = 3s, .shards = MakeShards(1, 5)});
+    cluster->RunFor(30ms);
+  }
+  EXPECT_EQ(
+      std::ranges::count(calls, 1, [](const ReceivedCall& seen) { return seen.call.coflow_id; }),
+      2);
+}
+
 TEST_F(FailoverTest, ReplicasThatWereDeadBeforeDoNotStopAFailover) {
   Start({.host_count = 6});
   for (const HostId host : {1, 2, 3, 4}) cluster->GetHost(host).Kill();
@@ -88,6 +103,10 @@ TEST_F(FailoverTest, FailoversOfNestedTiersAddUp) {
       Launch({.timeout = 500ms, .shards = {{4, 5, 6}}, .parent_call_id = call.call_id}, host);
     return Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"}), host <= 3 ? 10ms : 0ms};
   };
+  // The first one shows each aggregator that failovers are in vain.
+  RunGather({.timeout = 1s, .shards = {{1, 2, 3}}});
+  EXPECT_EQ(calls.size(), 3 + (3 + 2 + 2));
+  calls.clear();
   RunGather({.timeout = 1s, .shards = {{1, 2, 3}}});
   EXPECT_EQ(std::ranges::count_if(calls, [](const ReceivedCall& call) { return call.host > 3; }),
             3 + 1 + 1);

@@ -81,15 +81,22 @@ class HedgeBudget {
   double win_share_ = kFullRateWinShare;  // A moving average.
 };
 
-// For failovers after errors, of one service. Only a failover that fails again is charged, so any
-// number of calls can leave bad replicas, but an error that all replicas return costs few calls.
+// For failovers after the errors of one service's handlers. Only those of a shard that fails in the
+// end are charged, and every reply earns one. So any number of calls can leave bad replicas, but
+// while most calls fail on all of them, few fail over.
 class FailoverBudget {
  public:
   void AddRequests(size_t request_count) {
     AddTokens(kGatherTuning.recovery.failovers_per_request * request_count);
   }
-  void RecordFailover(bool has_succeeded) { AddTokens(has_succeeded ? 1 : -1); }
-  [[nodiscard]] bool HasToken() const { return token_count_ >= 1; }
+  void RecordReply() { AddTokens(1); }
+  void RecordFailure(int failover_count) { AddTokens(-failover_count); }
+  // Whether a shard that has had `failover_count` may have another.
+  [[nodiscard]] bool HasToken(int failover_count) const {
+    return token_count_ >= failover_count + 1;
+  }
+  // True unless failovers have recently been in vain.
+  [[nodiscard]] bool IsFull() const { return token_count_ > kCapacity - 0.5; }
 
  private:
   static constexpr double kCapacity = 32;

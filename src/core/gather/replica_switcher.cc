@@ -5,7 +5,7 @@
 namespace coflow {
 namespace {
 
-// A request that may have crashed this many replicas goes to no further one.
+// A request that may have crashed or stalled this many replicas goes to no further one.
 constexpr int kMaxCrashCount = 2;
 
 // The other errors are caused by the request, so every replica would return them.
@@ -37,10 +37,12 @@ bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
 }
 
 bool ReplicaSwitcher::TrySwitchHost(Shard& shard, ReplicaSet excluded) {
-  if (std::popcount(shard.crashed_replicas) >= kMaxCrashCount) excluded |= ~shard.chosen_replicas;
   // A replica that has the hedge already needs no further handler run.
   const ReplicaSet hedge =
       table_.GetReplicaSet(shard, shard.hedge_host) & ~excluded & ~shard.left_replicas;
+  if (std::popcount<ReplicaSet>(shard.crashed_replicas | (hedge & shard.responding_replicas)) >=
+      kMaxCrashCount)
+    excluded |= ~shard.chosen_replicas;
   if (hedge != 0 && !table_.IsAvoided(shard.hedge_host)) excluded = ~hedge;
   if (!table_.SwitchReplica(shard, excluded)) return false;
   if (shard.state != ShardState::kHeld) scheduler_.QueueRetry(shard);
@@ -48,9 +50,9 @@ bool ReplicaSwitcher::TrySwitchHost(Shard& shard, ReplicaSet excluded) {
 }
 
 bool ReplicaSwitcher::TryMove(Shard& shard) {
+  shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
   if (table_.IsOnOutlier(shard) && table_.HasHealthyAlternative(shard))
     return TryLeaveHost(shard, /*is_silent=*/false);
-  shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
   // Many rejections of one gather show a general overload too.
   if (IsOverloaded() || move_count_ > 1 + std::sqrt(table_.GetSize()) ||
       !TrySwitchHost(shard, shard.rejecting_replicas | shard.failed_replicas)) {
@@ -69,6 +71,8 @@ bool ReplicaSwitcher::TryLeaveHost(Shard& shard, bool is_silent) {
       (shard.crashed_replicas == 0 || (shard.responding_replicas & replica) != 0)) {
     shard.crashed_replicas |= replica;
   }
+  // The call itself may be what has made the host an outlier.
+  if (!is_silent) shard.crashed_replicas |= replica & ~shard.rejecting_replicas;
   shard.left_replicas |= replica;
   if (!TrySwitchHost(shard, shard.failed_replicas | shard.left_replicas)) {
     // Every replica has been left, so the call returns to one only when that responds again.
@@ -108,10 +112,6 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
   if (frame.run == FailedRun::kCrashed) shard.crashed_replicas |= replica;
   if (!IsReplicaSpecific(code)) return false;
   if (host != shard.host) return true;
-  FailoverBudget& budget = history_.GetFailoverBudget();
-  // A call that no handler has run adds no load elsewhere, so it needs no token.
-  const bool has_run = frame.run != FailedRun::kNone;
-  if (has_run && shard.has_failed_over) budget.RecordFailover(/*has_succeeded=*/false);
   // In a rolling restart, the replicas that were stopping earlier have returned by now.
   if ((code == ErrorCode::kUnavailable || code == ErrorCode::kNotFound) &&
       !table_.HasReplicaOutside(shard, shard.failed_replicas) &&
@@ -119,22 +119,25 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
     shard.failed_replicas = replica | shard.crashed_replicas;
   }
   if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
-  // Only one tier of a tree fails over for each call, so that their failovers add up and do not
-  // multiply.
-  if ((has_run && (request_.is_failover || !budget.HasToken())) ||
-      !TrySwitchHost(shard, shard.failed_replicas)) {
+  // A call that no handler has run adds no load elsewhere, so it needs no token. Below a failover,
+  // a tier has one at most, and none once they fail, so those of a tree do not multiply.
+  const bool has_run = frame.run != FailedRun::kNone;
+  const FailoverBudget& budget = history_.GetFailoverBudget();
+  const bool has_token = request_.is_failover ? shard.failover_count == 0 && budget.IsFull()
+                                              : budget.HasToken(shard.failover_count);
+  if ((has_run && !has_token) || !TrySwitchHost(shard, shard.failed_replicas)) {
     ++services_.metrics.failovers_refused;
     return false;
   }
-  shard.has_failed_over |= has_run;
+  shard.failover_count += has_run;
   ++services_.metrics.requests_failed_over;
   return true;
 }
 
 void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
+  history_.GetFailoverBudget().RecordReply();
   if (std::has_single_bit(shard.chosen_replicas)) return;
   if (host == shard.hedge_host) model_.hedge_budget.RecordWin();
-  if (shard.has_failed_over) history_.GetFailoverBudget().RecordFailover(/*has_succeeded=*/true);
   const bool has_overtaken =
       host != shard.first_host && services_.now - shard.first_start_time >
                                       2 * shard.handler_time + model_.delays.GetOutlierDelay();
@@ -149,6 +152,11 @@ void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
     model_.prober.ProbeHost(shard.first_host, /*are_others_timely=*/true);
   }
   CancelOtherCalls(shard, host, std::max<Duration>(shard.handler_time, 1us));
+}
+
+void ReplicaSwitcher::HandleError(const Shard& shard, HostId host) {
+  history_.GetFailoverBudget().RecordFailure(shard.failover_count);
+  CancelOtherCalls(shard, host, {});
 }
 
 void ReplicaSwitcher::ReportLoser(const Shard& shard, HostId loser) {

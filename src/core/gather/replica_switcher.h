@@ -39,7 +39,7 @@ class ReplicaSwitcher {
   // Call before the reply of `host` becomes the shard's result.
   void HandleReply(const Shard& shard, HostId host);
   // The error of `host` is the shard's result.
-  void HandleError(const Shard& shard, HostId host) { CancelOtherCalls(shard, host, {}); }
+  void HandleError(const Shard& shard, HostId host);
 
   [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
   // The calls that another replica has answered in under half of their time.

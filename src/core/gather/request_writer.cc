@@ -139,7 +139,7 @@ void RequestWriter::SendRetry(Shard& shard, const ReplyGrant& grant) {
   if (shard.needs_body || GetPayload(shard.index)->GetSize() <=
                               router_.GetMaxInlineSize(shard.host, 1, body_.service.size())) {
     RequestBody& body = AddBody(frame);
-    body.is_failover |= shard.has_failed_over;
+    body.is_failover |= shard.failover_count > 0;
     if (shard.crashed_replicas != 0) body.ack_delay_us = kImmediateAckDelayUs;
     if ((shard.declining_replicas & table_.GetReplicaSet(shard, shard.host)) != 0)
       body.declinable_targets = 0;

@@ -7,6 +7,7 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
                            ReplicaSwitcher& switcher, ResponseModel& model,
                            LatencyEstimator& handler_time, Duration ack_delay)
     : services_(ports.GetServices()),
+      peers_(ports.GetPeers()),
       table_(table),
       scheduler_(scheduler),
       model_(model),
@@ -31,6 +32,9 @@ void ShardMonitor::RequestCheck() {
 
 bool ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration call_time) {
   are_all_shards_silent_ = false;
+  // A host without the capability does not say that it repeats a reply.
+  if (shard.timeout_count > 0 && !peers_.HasCapability(host, Capability::kHostHealth))
+    RecordLoss(shard, /*is_request_lost=*/false);
   const bool is_outlier = stragglers_.RecordAnnouncement(shard, host);
   const bool have_timeouts_changed = timer_.RecordAnnouncement(shard, call_time, is_outlier);
   table_.RecordResponse(shard, host);

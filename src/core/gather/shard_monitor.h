@@ -48,6 +48,7 @@ class ShardMonitor {
   void RecordLoss(Shard& shard, bool is_request_lost);
 
   NodeServices& services_;
+  const Peers& peers_;
   ShardTable& table_;
   RequestScheduler& scheduler_;
   ResponseModel& model_;

@@ -75,10 +75,10 @@ struct Shard {
   ReplicaSet declining_replicas = 0;
   ReplicaSet left_replicas = 0;  // Those that were left as outliers, as silent or after a decline.
   ReplicaSet responding_replicas = 0;  // Those that have said that they have the call.
-  ReplicaSet crashed_replicas = 0;     // Those that may have died of it.
+  ReplicaSet crashed_replicas = 0;     // Those that it may have killed or stalled.
   HostId hedge_host = kUnknownHost;
   bool is_hedged = false;
-  bool has_failed_over = false;    // After a handler's error.
+  uint8_t failover_count = 0;      // After handlers' errors.
   bool has_had_loss = false;       // A retry has proven one, so its lateness is no fault of a host.
   bool is_relay_bypassed = false;  // It was asked directly, because its group was silent.
   bool expects_ack = false;        // `host` and its relay know RequestBody::ack_delay_us.
