@@ -1,0 +1,51 @@
+# Leads share their outliers
+
+**Problem.** A lead calls a given host every few seconds, so what it learned in 0.6.0 was always stale. A service that deadlocked on one replica of three lost nearly every gather.
+
+**Decision.** Hosts judge themselves where they can, leads report the rest, and the changes of one table spread by gossip. [Workers and replicas](../docs/workers.md#outliers) has the rules.
+
+## Options
+
+| Question | Chosen | Rejected, without being built |
+|---|---|---|
+| Who judges a slow handler? | Its host, from the rival's time in each cancellation, since it sees all calls | Three leads. If 1% of calls stall at random, three reports meet for most hosts |
+| What travels? | Changes, 12 times from each host, and four entries in rotation | A bitmap, which has no ages. Collector hosts, which can be idle or dead |
+| How does an entry not circulate? | Ages count from a conservative reading of the sender's clock | Ages alone, which a delayed datagram makes younger |
+| What probes a dead host? | Pings in place of its turns | Calls, of which a dead zone would put more than one in every gather |
+
+## What failed
+
+All in the simulator. The campaign figures are the mean and the worst difference from 0.6.0, on seeds 31000 to 31059.
+
+| Design | Campaign | A zone's fault that moves every 333 ms: slow; stuck |
+|---|---|---|
+| Every entry lasts 600 ms | | 78.8; 84.3 |
+| The oldest outlier returns if most replicas of a shard are listed | -1.07, -25.7 | 98.2; 99.5 |
+| Entries start at 60 ms; outliers stay in use up to 8 times the others' queue time; fewer acknowledgements | +0.25, -13.8 | 90.2; 98.1 |
+| **The same with a factor of 1, and lifetimes that grow faster** | +0.08, -8.5 on fresh seeds | 98.8; 99.0 with seed 41 |
+
+I had expected false reports to be harmless. At 80% to 100% load with one worker, 17 of them in a run cost 8 points. The factor on the queue time, which I took for the bound
+on capacity, made no difference between 2 and 8. The short first lifetime did.
+
+Counting the word of leads that were themselves outliers gave 91.6% when a zone's links were narrow, against 99.9%. Withholding demotions from every overdue shard seemed to cost `racks` 2 points, so only outliers go without.
+
+## Result
+
+[The matrix](../lab/benchmarks/slow_hosts/README.md) for a host, a rack and a zone that is killed, paused, stuck or slow. It was measured before a stalled replica counted toward the [limit on crashes](failover-limits.md).
+
+| Run | Cells | Worst on time, % | Most handler runs for a call |
+|---|---|---|---|
+| Simulator, 198 hosts, 0.1 and 10 s, seeds 41 to 43 | 72 | 99.88 | 1.021 |
+| 198 embedded processes on 32 CPUs: all scopes for 0.1 s, zones for 10 s, hosts and racks for 3 s; one run each | 24 | 99.08, except **97.7 for a paused rack**, which is undiagnosed | 1.018 |
+| Simulator, a zone of 1,998 hosts killed or stuck for 0.1 s, at 10% load | 2 | 99.89 | 1.072 |
+
+400 embedded processes on 32 CPUs with 300 gathers a second, of which some hosts lose most of their CPU time. These are three alternating runs, with seeds 41 to 43.
+
+| Case | Bare UDP | 0.6.0 | Now | Misses of healthy leads, 0.6.0 and now |
+|---|---|---|---|---|
+| 20 hosts lose 95%; three replicas | 98.9, 99.7, 99.7 | 92.9, 94.1, 94.8 | 96.3, 97.8, 96.4 | 39, 32, 13; 6, 5, 5 |
+| 8 hosts lose 85%; one replica | | 96.2, 96.9, 96.3 | 98.2, 98.9, 96.5 | 49, 39, 44; 23, 11, 44 |
+
+Both miss their targets of 99.7% and 99.5%. In the first, nine tenths of the misses are gathers that a starved host leads. Such a lead needs about 4 ms of CPU time for a gather, with a flat profile, and gets 1 ms in every 20.
+Only a cheaper data path can change that. A flow now takes 157 to 167 µs of CPU time in these runs, against 137 to 157; how much of that is gossip was not measured. An earlier version, with entries of 600 ms and without
+the pacing of slow leads, had 97.3% to 98.7% in the first case with other seeds.
