@@ -27,7 +27,7 @@ All in the simulator. The campaign figures are the mean and the worst difference
 I had expected false reports to be harmless. At 80% to 100% load with one worker, 17 of them in a run cost 8 points. The factor on the queue time, which I took for the bound
 on capacity, made no difference between 2 and 8. The short first lifetime did.
 
-Counting the word of leads that were themselves outliers gave 91.6% when a zone's links were narrow, against 99.9%. Withholding demotions from every overdue shard seemed to cost `racks` 2 points, so only outliers go without.
+Counting the word of leads that were themselves outliers gave 91.6% when a zone's links were narrow, against 99.9%. Withholding demotions from every overdue shard seemed to cost `racks` 2 points, which is within its noise; now only outliers go without.
 
 ## Result
 
