@@ -28,7 +28,7 @@ def check_promise(arguments: argparse.Namespace) -> tuple[bool, str]:
                 load.finish_gather(*load.start_gather(0, error=ERROR))
     complete_count = support.count_complete(outcomes)
     message = f"{complete_count} of {len(outcomes)} valid queries completed"
-    return complete_count < 0.99 * len(outcomes), message
+    return complete_count < len(outcomes), message
 
 
 support.run_reproduction(check_promise, __doc__)

@@ -1,0 +1,23 @@
+# K1024: A slow replica is not avoided if handlers take over half of the timeout
+
+Status: open
+Severity: other
+
+**Found by** an independent, model-run test on real daemons, before the release. The machine was heavily loaded.
+
+**Symptom.** Handlers take 60% of the timeout, and on one replica of three they are three times slower but have free workers. A third of the gathers miss, for as long as that lasts. This is worse than in 0.6.0.
+
+| Complete gathers, one run each | Now | 0.6.0 |
+|---|---|---|
+| 12 shards, timeout of 3 s | 84 of 125 | 96 |
+| 12 shards, 1 s | 133 of 200 | 150 |
+| 1 shard, 2 s | 133 of 200 | 177 |
+
+At a load average near 700 on 32 CPUs, the lead also shed 32 of 80 such gathers. That did not recur at a lower load.
+
+**Cause**, from the code. A service becomes an [outlier](outlier-table.md) when all of its workers stall, or when another replica answers its calls sooner. Here no hedge can finish, and a call that expires accuses nobody.
+An entry also lasts at most 600 ms, which is less than one such call.
+
+**Fix.** None was built. A lead could accuse a replica whose running call expires after the other shards have answered, with a lifetime of some timeouts. It must not take an expensive shard for a slow replica.
+
+**Tests.** `tests/reproductions/gather/slow_zone_is_not_avoided_without_hedges.py`, expected to fail.
