@@ -1,6 +1,6 @@
 # K1004: A receiver that learns of a miss late reports a release
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** seed 910405 of the [check with an operator](operator-check.md). Release 0.6.0 has it too.
@@ -10,4 +10,6 @@ Severity: wrong answer
 
 **Cause.** A holding without flows and without a known miss expires after `missed_retention`, whatever the coflow's retention. A later miss did not change that.
 
-**Tests.** Script: `history/late_miss_reports_release`.
+**Fix.** The miss schedules the expiry again. If the holding has already expired, `Read` reports the miss, as it does without a holding.
+
+**Tests.** `MissingFlowTest.MissThatFollowsAnUnknownOutcomeIsNoRelease` fails without the fix, in both orders. Script: `history/late_miss_reports_release`.

@@ -86,5 +86,25 @@ TEST_F(MissingFlowTest, ReceiverWithoutTheListNamesTheFlowsOfARecentMiss) {
   EXPECT_THAT(ReadMissingFlows(1, {1}), ElementsAre(1));
 }
 
+// The miss arrives before and after the holding without flows has expired.
+TEST_F(MissingFlowTest, MissThatFollowsAnUnknownOutcomeIsNoRelease) {
+  for (const Duration delay : {0s, 15s}) {
+    coflow = Create(0, {.timeout = 5s, .flows = {{1, 1, 2}, {2, 1, 2}}});
+    coflow.spec.retention = 1h;
+    Open(coflow);
+    Send(coflow, coflow.flows[0], 100);
+    cluster->RunFor(4s);
+    cluster->GetFabric().Partition({0});
+    Restart(1);
+    ASSERT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+    cluster->RunFor(delay);
+    cluster->GetFabric().HealPartitions();
+    for (const Duration interval : {2s, 20s}) {
+      cluster->RunFor(interval);
+      EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec})), ErrorCode::kMissed);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -204,8 +204,9 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   if (holding.state <= HoldingState::kSealed) {
     EnterState(holding, holding.was_sealed && outcome.IsSuccess() ? HoldingState::kRetained
                                                                   : HoldingState::kExpiring);
-  } else if (holding.state == HoldingState::kReleased) {
-    holding.end_time = std::max(holding.end_time, services_.now);
+  } else {
+    if (holding.state == HoldingState::kReleased)
+      holding.end_time = std::max(holding.end_time, services_.now);
     ScheduleExpiry(holding);
   }
   WriteFact(holding);

@@ -319,7 +319,10 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
                      spec.id, services_.options.host)
         .value();
   }
-  if (holding != nullptr && holding->state == HoldingState::kReleased) {
+  // A holding without flows expires before the coflow's retention, unless it knows of the miss.
+  const bool has_expired_early = holding != nullptr && !has_record &&
+                                 holding->digest.flow_count == 0 && outcome.IsFailure(spec);
+  if (holding != nullptr && holding->state == HoldingState::kReleased && !has_expired_early) {
     if (!has_record && !outcome.IsFailure(spec)) return MakeUnknownOutcomeError(spec);
     return MakeError(ErrorCode::kNotFound,
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
