@@ -21,13 +21,35 @@ that code extended the [load and its checker](../tests/reproductions/history/REA
 | Operations | Each named remedy ends, and every host is then repaired; all storage is freed in the end | Exit statuses; the gauges |
 | Gathers | A reply has the handler's bytes, a shard has one result, and a handler runs once on a node | Every reply and handler run |
 
+## Results
+
+These are processes on one machine with 32 CPUs, at a load average of 100 to 500 from other work. Each of the nine mixes ran on 2, 3 and 32 hosts, with
+`--first-seed 910600 --duration 60` and `upgrade` as the first mix. The commit was 7a29cb7a, with the first half of the fix of K1004.
+
+| Faults | Coflows that succeeded | Reads | Gathers | New histories |
+|---|---|---|---|---|
+| 483 | 26,181 | 139,917 | 50,202 | 87 |
+
+| Acknowledged, unreleased flows at the end | Count |
+|---|---|
+| Read with their status | 29,554 |
+| Read without a status, after `recover` | 1,957 |
+| Exported as orphans | 20 |
+| Lost with both of their disks, after several were lost at once | 444 |
+
+No run delivered a wrong byte or a conflicting status, undid a release, or erased a last copy. The six runs of `restarts` and `power` left no orphan.
+23 runs passed. Seeds 910609, 910619 and 910620 failed by the last two [mistakes](#mistakes-in-the-check) below, and passed on 2b807bd7 with the fix of K1004 once those were corrected; the tables count these
+repetitions. Seed 910621 failed with `B8`, which is not diagnosed: 2 s after a partition, a host with a new disk sent a coflow at the normal priority for 366 ms, 23 s after its demotion.
+
+About 60 earlier runs on 2 to 32 hosts, with seeds from 910100, found K1004 and the other mistakes. Those from 910400 on had leaking partitions.
+
 ## Findings
 
 | Finding | Found by | State |
 |---|---|---|
 | [K1003](bug-1003-superseded-history-undoes-release.md): old voters undo a release after a `recover` and a lost disk | Reading the quorums | See its record |
 | An original directory that returns after the host has run on another is an undeclared rollback. With a second lost disk it undoes a release | A directed script, `returned_directory_undoes_release` | The fault model and the restore procedure now name it |
-| [K1004](bug-1004-late-miss-reports-release.md): `Read` reports a release that did not happen | Seed 910405 | See its record |
+| [K1004](bug-1004-late-miss-reports-release.md): `Read` reports a release that did not happen | Seed 910405 | Fixed |
 | [K1000](bug-1000-four-hosts-stop-after-disk-replacement.md), [K1001](bug-1001-idle-entries-block-disk-replacement.md): two disk replacements need an operator, unlike on 0.6.0 | Directed scripts | Open |
 | [K1002](bug-1002-upgrade-on-full-disks.md): an upgrade on full disks | A directed script | Fixed |
 | A backup that is copied over a newer directory makes the log corrupt, and the daemon refuses it | A directed script | The procedure now empties the directory first |
@@ -43,3 +65,6 @@ ended in two histories and orphans; `recover` on full disks, and with 20,000 flo
 - The checker called it a violation if a request of a `finish_late` coflow failed before the coflow succeeded. That is documented, so the two rules now need an earlier success.
 - The load deleted a host's entry without listing it in `removed_host_ids`, which the manual requires. Drains then waited for that host.
 - At a load average of 150 to 300 on 32 CPUs, a catch-up took up to 13 s, and the rule `S15` allows 5 s. Seeds 910101, 910313 and 910400 failed so. The limit is unchanged.
+- The operator did not know the remedy for a backup of a running daemon that lacks a log segment, so seeds 910315 and 910502 never ended. Both pass now that it empties that directory.
+- The last `Release` was not repeated when a concurrent `Read` made it fail, so a coflow remained.
+- A daemon that is stopped on a full disk exits with 1 after 30 s, as documented. That counted as a crash.

@@ -44,6 +44,7 @@ class Operator:
     def __init__(self, load: Any) -> None:
         self.load, self.cluster = load, load.cluster
         self.backup_times: dict[int, float] = {}
+        self.backup_kinds: dict[int, str] = {}
 
     async def run_remedy(self, host: int, name: str, *flags: str, state: str = "") -> int:
         """`state` is the history state that has asked for the remedy, if any has."""
@@ -83,9 +84,10 @@ class Operator:
                 if time.monotonic() > request_time + REMEDY_DELAY_SECONDS:
                     remedies.append(self.run_remedy(host, REMEDIES[state], state=state))
                     del request_times[host]
+            await asyncio.gather(*remedies)
             if not nonzero or time.monotonic() > end_time:
                 return nonzero
-            await asyncio.gather(asyncio.sleep(1), *remedies)
+            await asyncio.sleep(1)
             if remedies:
                 end_time += REMEDY_DELAY_SECONDS / 2
                 self.cluster.record_event(
@@ -95,7 +97,7 @@ class Operator:
     async def save_backup(self, host: int, kind: str) -> Path:
         """Copies the data directory of a node that is "running", "paused" or "stopped"."""
         cluster = self.cluster
-        self.backup_times[host] = time.monotonic()
+        self.backup_times[host], self.backup_kinds[host] = time.monotonic(), kind
         if kind == "paused":
             with self.load.record_fault("pause", host):
                 return await cluster.save_snapshot(host)
@@ -120,6 +122,22 @@ class Operator:
         script = RESTORE_SCRIPTS[method] + '; sync --file-system "$1"'
         exit_status = await run_shell(script, backup, self.cluster.get_data_directory(host))
         support.require(exit_status == 0, f"the restore of host {host} by {method} has failed")
+        if self.backup_kinds[host] == "running" and host not in self.cluster.embedded_hosts:
+            await self.discard_refused_backup(host)
+
+    async def discard_refused_backup(self, host: int) -> None:
+        """The backup of a running node can lack a log segment. The error then names this remedy."""
+        cluster = self.cluster
+        await cluster.start_node(host)
+        daemon = cluster.daemons[host]
+        cluster.trial_daemons.add(daemon)
+        while daemon.returncode is None:
+            if await cluster.get_metrics(host):
+                return await cluster.stop_node(host)
+        last_line = (cluster.output_directory / f"host{host}.log").read_text().splitlines()[-1]
+        if daemon.returncode == 1 and "move the data directory aside" in last_line:
+            return cluster.replace_disk(host)
+        cluster.record_event("crash", process="daemon", host=host, exit_status=daemon.returncode)
 
     async def replace_disks(self, rng: random.Random, hosts: list[int], backups: list[int]) -> None:
         """Restores the directories of `backups`, and empties those of the other `hosts`."""
@@ -243,7 +261,12 @@ class Operator:
         await run_shell(script, mount_point)
         await asyncio.sleep(duration)
         if rng.random() < 0.5:
+            daemon = self.cluster.daemons.get(host)
+            self.cluster.trial_daemons.add(daemon)
             await self.cluster.restart_node(host, rng.choice([signal.SIGTERM, signal.SIGKILL]))
+            # A daemon that cannot sync its log exits with 1.
+            if daemon and daemon.returncode not in (0, 1, -signal.SIGTERM, -signal.SIGKILL):
+                self.cluster.record_event("crash", host=host, exit_status=daemon.returncode)
             await asyncio.sleep(duration / 2)
         await run_shell('rm -f "$0/filler"; mount -o remount,size=5g "$0"', mount_point)
 

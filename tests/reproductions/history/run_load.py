@@ -697,7 +697,9 @@ class Load:
                             if receiver == host
                         )
                     )
-            await make_call("release")
+            for _ in range(3):  # A Release fails with a concurrent Read of its client.
+                if await make_call("release") != "OutcomeUnknownError":
+                    break
 
         await asyncio.gather(*map(finish_coflow, self.coflows))
 
@@ -721,6 +723,8 @@ async def run_load(cluster, options):
     load.start_task(load.generate_arrivals(options.stored_rate, load.run_stored_coflow))
     load.start_task(load.generate_arrivals(options.gather_rate, load.run_gather))
     await load.inject_faults(time.monotonic() + options.duration)
+    if cluster.crashes:  # Each final read on a dead host would wait for its timeout.
+        return [f"a process exited by itself: {cluster.crashes}"]
     await asyncio.sleep(3)
     load.is_stopping = True
     settle_time = time.monotonic() + max(options.timeouts) + 12

@@ -248,6 +248,7 @@ class Cluster:
         self.writes_stamps = self.uses_loop_devices = False
         self.has_separate_disks = False  # If set, each host has a tmpfs of its own.
         self.daemon_paths, self.cluster_files = {}, {}  # By host, where they differ.
+        self.trial_daemons = set()  # Their starter judges their exit.
         self.crashes, self.has_lost_disk = [], False
 
     def record_event(self, event, **fields):
@@ -384,6 +385,8 @@ class Cluster:
 
     async def monitor_daemon(self, host, process):
         exit_status = await process.wait()
+        if process in self.trial_daemons:
+            return
         if process not in self.expected_exits or exit_status not in (0, -9, -15):
             self.record_event("crash", process="daemon", host=host, exit_status=exit_status)
 
