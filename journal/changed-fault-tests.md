@@ -1,7 +1,7 @@
 # Review of the changed fault tests
 
 A changed fault test must be as strict as before. This model-run review read every change to an existing test, script and checker rule between 0.6.0 (838f1ca7)
-and e7fbab7a. The reviewer wrote none of them. It judged by reading, and ran only the tests that it changed, the simulator's suites and a few scripts.
+and 8f57c49a. The reviewer wrote none of them. It judged by reading, and ran only the tests that it changed, the simulator's suites and a few scripts.
 The reviewer's own changes, below, have had no second review.
 
 ## Weakened, and restored
@@ -36,6 +36,7 @@ These are weaker, because the product now promises less or costs more:
 | `FlowsOutliveSixWitnessesThatAreLostInTurn`, `IdleHostCompletesCoflowsAfterAllItsVotersHaveDied` | An empty disk waits until the dead hosts leave the cluster file |
 | `LeadWithTwoReplacedWitnessesDoesNotMissARunningCoflow` | The coflow ends in `outcome_unknown`, and no longer completes |
 | `ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats` | Eight idle hosts may send 1,152 datagrams in 70 s instead of 338, because each has heartbeats |
+| `FailoverTest.FailoversOfNestedTiersAddUp`, which is newer than 0.6.0 | Its limit of 5 leaf calls now holds only from the second gather on, and the first makes 7. That came with the fix that lets valid queries fail over |
 | `SharedLinkTest` | It needs two responders. `OldLossesDoNotIncreaseTheSlowdown` cannot fail by a lost probe, since those no longer count |
 
 ## The checkers' exemptions
@@ -50,6 +51,8 @@ Two further rules excuse an error:
 
 The checker of real daemons excuses failed reads after several lost disks or a `recover`. Both faults are new, and its final reads still need the bytes.
 Its load now declares each removed host, so it no longer covers a host that is only omitted for good.
+It also empties a directory whose live backup the daemon refuses, accepts exit status 1 from a daemon that stops on a full disk, and tries a final `Release` three times after `outcome_unknown`.
+The first two belong to new faults. The third is looser, but the storage must still be freed.
 
 ## Erasure in the exempt case
 
