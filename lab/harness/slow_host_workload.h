@@ -101,7 +101,9 @@ class SlowHostWorkload {
       cumulative_weights_.push_back(sum += std::pow(rank, -kZipfExponent));
   }
 
-  [[nodiscard]] uint32_t GetTotalHostCount() const { return load_.host_count + load_.lead_count; }
+  [[nodiscard]] HostId GetTotalHostCount() const {
+    return static_cast<HostId>(load_.host_count + load_.lead_count);
+  }
   [[nodiscard]] bool IsLead(HostId host) const {
     return load_.lead_count == 0 || host >= load_.host_count;
   }

@@ -79,9 +79,12 @@ TEST_F(CliRemedyTest, InitStartsNewHostsWhileAnotherIsDown) {
 
 TEST_F(CliRemedyTest, RecoverResumesAHostThatInitRefuses) {
   const std::string text = MakeRandomText(5000, 1);
-  const std::string spec = StoreFlow(text);
-  EraseDisk(0);
+  // One of two witnesses commits a fact, so only without host2 is host1 sure to have the status.
   EraseDisk(2);
+  const std::string spec = OpenOn(0, {});
+  ASSERT_THAT(StartSend(1, spec, 0, text).Wait(), Succeeds());
+  ASSERT_THAT(RunOn(0, {"status", spec, "--wait"}), Succeeds());
+  EraseDisk(0);
   StartHosts({0});
   ASSERT_TRUE(WaitForState(0, "needs_recovery"));
   EXPECT_THAT(RunOn(0, {"recv", spec, "-o", "out"}),

@@ -13,7 +13,7 @@ class SourcePortTest : public ScenarioTest {
   using LossModel = std::function<double(HostId source, uint8_t port_index)>;
 
   void SetUp() override { Start({.host_count = 2}); }
-  void SetLosses(LossModel get_loss_share) {
+  void SetLosses(const LossModel& get_loss_share) {
     cluster->GetFabric().SetFilter([this, get_loss_share](const SimulatedDatagram& datagram) {
       if (HasFrame<PortProbeFrame>(datagram)) {
         ++probe_count;

@@ -10,7 +10,6 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
       peers_(ports.GetPeers()),
       table_(table),
       scheduler_(scheduler),
-      model_(model),
       ack_delay_(ack_delay),
       usual_call_time_(handler_time.GetBound(2) * 5 / 4),
       timer_(ports, request, demand, table, scheduler, model.delays, handler_time, ack_delay),

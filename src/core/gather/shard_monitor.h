@@ -51,7 +51,6 @@ class ShardMonitor {
   const Peers& peers_;
   ShardTable& table_;
   RequestScheduler& scheduler_;
-  ResponseModel& model_;
   const Duration ack_delay_;
   const Duration usual_call_time_;  // Few of the service's earlier calls took longer.
   ResponseTimer timer_;

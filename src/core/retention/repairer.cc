@@ -317,7 +317,8 @@ std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
   std::vector<HostId> hosts = peers_.ChooseHosts(
       refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host + 1,
       2 + kWitnessCount);
-  std::ranges::stable_partition(hosts, [&](HostId host) { return !IsUnreachable(host); });
+  std::stable_partition(hosts.begin(), hosts.end(),
+                        [&](HostId host) { return !IsUnreachable(host); });
   if (hosts.size() > 1) std::erase(hosts, previous_host);
   return hosts.empty() ? std::nullopt : std::optional(hosts.front());
 }
