@@ -65,10 +65,8 @@ double RequestScheduler::ComputePortLoad() const {
 }
 
 bool RequestScheduler::IsCpuLimited() const {
-  const PortWork work = ComputeReplyWork(services_, GetMeanSize());
-  const PortCapacity& capacity = ingress_.GetCapacity();
-  return capacity.GetBottleneck(work) == Bottleneck::kCpu ||
-         capacity.GetCpuPacingTime(work) > capacity.GetTime(work);
+  return ingress_.GetCapacity().GetBottleneck(ComputeReplyWork(services_, GetMeanSize())) ==
+         Bottleneck::kCpu;
 }
 
 Duration RequestScheduler::ComputeSpread() const {
@@ -148,11 +146,7 @@ void RequestScheduler::SendFirstRequests(Duration network_deviation) {
       std::min<double>(2 * size.Get(2), DivideBudget(ComputeWindowSize() / 2, GetSampleSize())));
   const Duration other_time =
       ingress_.GetPlannedTime() - ingress_.GetPortTime(EstimateWork(table_.GetSize()));
-  // A burst of replies would keep a slow CPU from reading the requests of other leads.
-  const Duration cpu_time = ingress_.GetCapacity().GetCpuPacingTime(
-      ComputeReplyWork(services_, GetMeanSize()) * table_.GetSize());
-  if (other_time > Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share) ||
-      (cpu_time > kGatherTuning.health.min_outlier_delay && IsCpuLimited()))
+  if (other_time > Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share))
     return RequestSampleOnContendedPort(room);
   const uint32_t share = DivideBudget(room, order_.size());
   if (share >= (size.IsStable() ? 1 : kGatherTuning.requests.grant_factor) * size.Get()) {

@@ -11,11 +11,6 @@ void CpuMeter::NoteBusyTime(Duration time) {
   const Period period = std::exchange(period_, {});
   const double utilization =
       std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);
-  const auto get_cost = [](const Period& sample) {
-    return static_cast<double>(sample.busy_time.count()) / sample.cost_bytes;
-  };
-  if (period.cost_bytes >= kPortTuning.cpu.min_period_cost_bytes && services_.now >= expiry_)
-    pacing_nanoseconds_per_byte_ = std::min(pacing_nanoseconds_per_byte_, get_cost(period));
   if (utilization < kPortTuning.cpu.saturated_utilization) {
     saturated_count_ = 0;
     return;
@@ -24,6 +19,9 @@ void CpuMeter::NoteBusyTime(Duration time) {
   if (period.cost_bytes < kPortTuning.cpu.min_period_cost_bytes) return;
   samples_[saturated_count_++ % kSampleCount] = period;
   if (saturated_count_ < kSampleCount) return;
+  const auto get_cost = [](const Period& sample) {
+    return static_cast<double>(sample.busy_time.count()) / sample.cost_bytes;
+  };
   // The most expensive period is left out, in case it contains a pause of the process.
   const Period* worst = std::ranges::max_element(samples_, {}, get_cost);
   Period total;
@@ -31,7 +29,7 @@ void CpuMeter::NoteBusyTime(Duration time) {
     if (&sample != worst)
       total = {total.busy_time + sample.busy_time, total.cost_bytes + sample.cost_bytes};
   }
-  nanoseconds_per_byte_ = pacing_nanoseconds_per_byte_ = get_cost(total);
+  nanoseconds_per_byte_ = get_cost(total);
   expiry_ = services_.now + kPortTuning.cpu.estimate_lifetime;
 }
 

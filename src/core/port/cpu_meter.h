@@ -30,16 +30,9 @@ class CpuMeter {
     if (services_.now >= expiry_) return {};
     return Duration(static_cast<int64_t>(ComputeCostBytes(work) * nanoseconds_per_byte_));
   }
-  // The same as of the last saturation, unless the loop has been faster since. A loop that is
-  // saturated only by its bursts needs it to avoid the next.
-  [[nodiscard]] Duration GetPacingTime(PortWork work) const {
-    if (services_.now >= expiry_ + kPacingLifetime) return {};
-    return Duration(static_cast<int64_t>(ComputeCostBytes(work) * pacing_nanoseconds_per_byte_));
-  }
 
  private:
   static constexpr size_t kSampleCount = 4;
-  static constexpr Duration kPacingLifetime = 5s;
 
   struct Period {
     Duration busy_time{};
@@ -56,7 +49,6 @@ class CpuMeter {
   std::array<Period, kSampleCount> samples_;
   uint32_t saturated_count_ = 0;  // Of consecutive periods.
   double nanoseconds_per_byte_ = 0;
-  double pacing_nanoseconds_per_byte_ = 0;
   Time busy_expiry_ = Time::min();
   Time expiry_ = Time::min();
 };

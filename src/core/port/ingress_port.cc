@@ -285,7 +285,7 @@ std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass serv
 
 void IngressPort::AddReservation(PortWork work) {
   reserved_work_ += work;
-  cpu_idle_time_ = std::max(cpu_idle_time_, services_.now) + capacity_.GetCpuPacingTime(work);
+  cpu_idle_time_ = std::max(cpu_idle_time_, services_.now) + capacity_.GetCpuTime(work);
 }
 
 Duration IngressPort::Reserve(PortWork work) {

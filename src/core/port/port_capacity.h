@@ -22,7 +22,6 @@ class PortCapacity {
     return std::max(GetFabricTime(work), cpu_.GetTime(work));
   }
   [[nodiscard]] Duration GetCpuTime(PortWork work) const { return cpu_.GetTime(work); }
-  [[nodiscard]] Duration GetCpuPacingTime(PortWork work) const { return cpu_.GetPacingTime(work); }
   [[nodiscard]] bool IsCpuBusy() const { return cpu_.IsBusy(); }
   // The time that a pacer allows for `work`. It leaves out the CPU: slower pacing would make the
   // batches smaller, and so the CPU slower still.
