@@ -19,6 +19,9 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [When a gather's requests leave, and what they grant](gather-requests.md)
 - [Bounding the replies that can collide](reply-window.md)
 - [When a lead asks a shard again](gather-retries.md)
+- [Budgets for retries, and evidence of a loss](recovery-budgets.md)
+- [The shared table of outliers](outlier-table.md)
+- [Failovers that cannot multiply](failover-limits.md)
 - [The age of a grant, and one model of a peer's clock](grant-expiry.md)
 - [Relays, retries, hedges and expiring grants](gather-hedging.md)
 - [The client's side of a gather](gather-client.md)
@@ -74,6 +77,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Directories vote, and nothing waives a vote](directory-votes.md)
 - [What `recover` does to coflows](recovered-coflows.md)
 - [Erasure needs evidence](erasure-evidence.md)
+- [A lease for reads](read-lease.md)
 - [Two synced copies](second-copies.md)
 - [A guaranteed share for repairs](repair-share.md)
 - [Handing over copies, and knowing that a flow is lost](handover-and-search.md)
@@ -130,6 +134,8 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [What `bench --faults random` found](fault-bench.md)
 - [The independent promise check](promise-check.md)
 - [The promise check on real processes](promise-check-processes.md)
+- [The check with an operator](operator-check.md)
+- [The review of the changed fault tests](changed-fault-tests.md)
 - [Sanitizers and the cost of CI](sanitizers.md)
 
 ## Measuring

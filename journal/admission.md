@@ -78,6 +78,12 @@ The defaults are 3, 2 and 0.65.
 - **A higher target,** for larger batches and for bursts: 30% took `every-cpu` from 86 and 72 to 46 and 38. A target of 10% gained about 3 points, but noise then holds the threshold down.
 - **A sample for a stalled set of gathers,** as stored coflows have. In the model it gained up to 10 points at the onset of a surge, and lost up to 6 under pauses.
 
+## Real processes
+
+A lead that [paced its requests at the cost of its last saturation](recovery-budgets.md) gained 10 points among slow hosts in the simulator. On real processes,
+`receiver-cpu` then kept 26% to 40% of its capacity at twice that rate and 9% to 38% at ten times, in three runs, against 83% to 87% and 60% to 76% in 0.6.0.
+[Slower pacing makes smaller batches](measured-capacity.md), which cost more, and the simulator has no such cost. The pacing is now `lab/experiments/pace-slow-lead.patch`.
+
 ## What remains
 
 K20 is open: bursts and noise still start the shedding, and once it has started, the few samples left make the lower envelope a mean. Seed 21015 then sheds

@@ -16,6 +16,14 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 
 ## Witnesses and the checker
 
+- **The campaign has not reached 30,000 standard seeds and 5,000 of each other mix on one commit;** see [the counts](../docs/promise-checks.md). Seed 304093 of `many-disks` reports
+  `P1/lost-data` at commit 3102ee38. Its log suggests a stale snapshot in the checker, which is unconfirmed.
+- Seed 910621 of the [check with an operator](operator-check.md) had an undiagnosed priority split of 366 ms, on an overloaded machine. Catch-ups took up to 13 s there.
+- A `Send` between two hosts that need `recover` ends with `outcome_unknown`, which names no remedy.
+- A refused directory of 0.3.0 has been raised to format 6 by then, so only `coflow orphans export` reads it.
+- Draining every host leaves all witness sets on the last two.
+- The cost of the [read lease](read-lease.md) has not been measured with late reads.
+- Nobody but their authors has checked the last changes to `check_history.py`, the restored fault tests, or the setup of `CliRemedyTest.RecoverResumesAHostThatInitRefuses`.
 - A host with a replaced disk waits for most of its 31 nearest listed hosts, even if its own quorum is up. That is [the price](directory-votes.md) of finding a recovered history.
 - Two lives of one host under 0.5.0 or earlier are ordered by their epochs, which followed the wall clock.
 - `recover`, and the discard of a table that no set names, visit the whole table in one iteration of the event loop.
@@ -53,6 +61,12 @@ These come from reading the code, and have no test yet.
 
 ## Workers and replicas
 
+- **With 20 or 8 starved hosts among 400, `compare_probes.py` misses its targets** of 99.7% and 99.5%; see [outlier-table.md](outlier-table.md). Starved leads cause most of the misses.
+  A flow there takes about 12% more CPU time than in 0.6.0, which is undiagnosed.
+- On 198 processes, a rack that is paused for 3 s left 97.7% on time in one run. In the simulator, a zone's fault that moves every 333 ms leaves 98% to 99%.
+- Hosts have no rack labels, so three leads of one rack can share an outlier. A bad relay is avoided for all hosts. Nested tiers have a budget at each lead and a flag, but no shared counter.
+- With one lead at 5 gathers a second, a hung zone with free workers costs 30% more handler runs, against under 10% in 0.6.0.
+- The tuning headers have lost about a quarter of their constants, but the new classes have about 30 local ones.
 - On 56 VMs, one of three runs of `compute` at load 1 with 3 replicas had 57% on time, against a target of 87%. It is undiagnosed.
   In it and one other, 17% and 5% of the admitted gathers missed, and up to 34% in overloads of `uniform`.
 - The performance campaign [misses its target](../docs/performance.md#random-workloads): every alternative wins a few seeds by 3 points, and three of them win over 5% of the seeds by 0.5.

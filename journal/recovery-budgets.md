@@ -24,7 +24,8 @@ These steps are from 500 hosts with 4 slow ones, one replica and seed 1. Admissi
 | That pacing, a third slower and never corrected downward | 83.5 and 74.9. Not kept, since it would cap an overloaded lead at two thirds of its capacity |
 
 The slow hosts were only half busy. They were late because the replies to their own gathers blocked their sockets for 100 to 300 ms, and `CpuMeter` had forgotten its estimate by the
-next gather. That pacing was not measured by itself on real processes, where it may cost a starved lead a round trip.
+next gather. That pacing was removed again, because it ruined an overloaded lead on real processes. The first table, and the runs in
+[outlier-table.md](outlier-table.md), still had it; [admission.md](admission.md#real-processes) has the figures without it.
 
 ## What failed
 
