@@ -23,7 +23,6 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - A refused directory of 0.3.0 has been raised to format 6 by then, so only `coflow orphans export` reads it.
 - Draining every host leaves all witness sets on the last two.
 - The cost of the [read lease](read-lease.md) has not been measured with late reads.
-- Nobody but their authors has checked the last changes to `check_history.py`, the restored fault tests, or the setup of `CliRemedyTest.RecoverResumesAHostThatInitRefuses`.
 - A host with a replaced disk waits for most of its 31 nearest listed hosts, even if its own quorum is up. That is [the price](directory-votes.md) of finding a recovered history.
 - Two lives of one host under 0.5.0 or earlier are ordered by their epochs, which followed the wall clock.
 - `recover`, and the discard of a table that no set names, visit the whole table in one iteration of the event loop.
@@ -42,6 +41,10 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 An independent, model-run review of the tests found these.
 
 - The audit counts a busy loop as a stall.
+- **`check_history.py` excuses too much after a `recover`.** `S9` allows a read without a status even of a flow that was released after the recovery. `data_loss` passes after a `recover` with no disk lost,
+  and after disk losses on unrelated hosts. Any host that lost a disk can count as a flow's holder, and a flow that exists only as an orphan fails no run. Tighten these, and repeat the check with an operator.
+- `HolderThatIsHeardFirstKeepsItsCopy` filters for 30 s, where 0.6.0 had 5 s and 60 s. `UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery` accepts any error of its `Send`.
+- `CliRemedyTest::StoreFlow` waits for `lagging_witnesses`, which does not show that the deferred witness has every fact.
 
 ## Leads that are not reproduced
 
