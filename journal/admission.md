@@ -82,7 +82,22 @@ The defaults are 3, 2 and 0.65.
 
 A lead that [paced its requests at the cost of its last saturation](recovery-budgets.md) gained 10 points among slow hosts in the simulator. On real processes,
 `receiver-cpu` then kept 26% to 40% of its capacity at twice that rate and 9% to 38% at ten times, in three runs, against 83% to 87% and 60% to 76% in 0.6.0.
-[Slower pacing makes smaller batches](measured-capacity.md), which cost more, and the simulator has no such cost. The pacing is now `lab/experiments/pace-slow-lead.patch`.
+I blamed the pacing, since [slower pacing makes smaller batches](measured-capacity.md) and single runs without it had 70% to 88% at twice the rate. It is now `lab/experiments/pace-slow-lead.patch`.
+
+That was at best half right. Three alternating runs without it had 17% to 43% at twice the rate, 42% to 71% at five times (25% to 41% with it) and 28% to 46% at ten.
+So most of the loss against 0.6.0 has another cause (K1071); [the docs](../docs/performance-one-machine.md#overload) have every row. The likeliest is that a CPU-limited lead's backlog is a wait for a grant, and so no sample.
+Counting a gather that expires with ungranted shards as a plan's victim gave 101% and 146% in one run with a low measured capacity, but would also count the shards of a dead host. It was not kept.
+
+Without the pacing, at commit 5b8afdb2 and with seeds 61 to 63:
+
+| Run | 0.6.0 | Now | Bare UDP | Target |
+|---|---|---|---|---|
+| Simulator, 16 of 2,000 hosts 14 times slower, one replica | 29, one other seed | 69.9, 73.4, 69.2 (80.9 with the pacing, on other seeds) | | 75 |
+| The same with three replicas; without slow hosts | | 96.4, 96.4, 96.4; 97.2, 96.9, 97.1 | | Within 1 point |
+| 400 processes, 20 slow, three replicas | 96.9, 93.9, 94.4 | 97.9, 97.2, 98.4 | 99.2, 98.8, 99.7 | 99.7 |
+| 400 processes, 8 slow, one replica | 97.3, 96.1, 95.1 | 93.6, 97.3, 99.2 | 100 | 99.5 |
+
+A flow took 140 to 166 µs of CPU time in the last two rows, against 121 to 143 in 0.6.0 and 56 to 66 for bare UDP. The next step is to fix K1071, and then to try the pacing again.
 
 ## What remains
 

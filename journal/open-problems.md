@@ -64,8 +64,8 @@ These come from reading the code, and have no test yet.
 
 ## Workers and replicas
 
-- **With 20 or 8 starved hosts among 400, `compare_probes.py` misses its targets** of 99.7% and 99.5%; see [outlier-table.md](outlier-table.md). Starved leads cause most of the misses.
-  A flow there takes about 12% more CPU time than in 0.6.0, which is undiagnosed.
+- **With 20 or 8 starved hosts among 400, `compare_probes.py` misses its targets** of 99.7% and 99.5%; see [admission.md](admission.md#real-processes). So does the simulator's fleet with one replica: 70% against 75%. Starved leads cause most of the misses.
+  A flow there takes 10% to 30% more CPU time than in 0.6.0, which is undiagnosed.
 - On 198 processes, a rack that is paused for 3 s left 97.7% on time in one run. In the simulator, a zone's fault that moves every 333 ms leaves 98% to 99%.
 - Hosts have no rack labels, so three leads of one rack can share an outlier. A bad relay is avoided for all hosts. Nested tiers have a budget at each lead and a flag, but no shared counter.
 - With one lead at 5 gathers a second, a hung zone with free workers costs 30% more handler runs, against under 10% in 0.6.0.
@@ -85,7 +85,7 @@ These come from reading the code, and have no test yet.
 
 ## Overload
 
-- [The matrix](../docs/performance-one-machine.md#overload) has one or two runs of each row on a busy VM, and none of a release build on an idle one.
+- **Six of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets,** and three are well below 0.6.0 (K1071). The stored rows have not been measured since 0.5.0.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
   Gathers in `every-cpu` suffer from the same lag. The other misses of `receiver-cpu`, `sender-cpu` and `callback` are undiagnosed.

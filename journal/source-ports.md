@@ -3,6 +3,9 @@
 **Problem.** A pair of hosts used one pair of ports, and so one of the fabric's equal-cost paths. When that path dropped everything with its link up, 15 of 20 new TCP connections
 worked and no gather did. Likewise, a device that silently dropped segmented sends stopped every large reply, and nothing named the cause. Figures are from daemons in network namespaces on one machine, unless marked.
 
+Local clusters used to listen on ephemeral ports, so a further source port could take that of a daemon that had not started yet. That failed one of six
+starts of 100 daemons, and probably a second. They now listen below the ephemeral range.
+
 ## Which port to send from
 
 | Option | Verdict |

@@ -21,23 +21,26 @@ std::string DrawLoopbackAddress() {
   return fmt::format("127.{}.{}.{}", 1 + random() % 250, random() % 256, 1 + random() % 250);
 }
 
+// The ports are below Linux's default ephemeral range. Otherwise a daemon's further source ports
+// could take the port of another daemon that is down.
 Result<std::vector<uint16_t>> FindFreePorts(const std::string& host, uint32_t count) {
+  constexpr uint32_t kFirstPort = 10'000;
+  constexpr uint32_t kPortCount = 32'768 - kFirstPort;
   const auto address = ResolveEndpoint({host, 1});
   if (!address) return tl::unexpected(address.error());
-  std::vector<ipc::Descriptor> sockets;
+  const uint32_t offset = std::random_device()() % kPortCount;
   std::vector<uint16_t> ports;
-  while (ports.size() < count) {
-    const int udp =
-        sockets.emplace_back(socket(address->GetFamily(), SOCK_DGRAM | SOCK_CLOEXEC, 0)).Get();
-    SocketAddress bound = address->WithPort(0);
-    socklen_t size = bound.GetSize();
-    if (udp < 0 || bind(udp, bound.GetSockaddr(), size) != 0 ||
-        getsockname(udp, bound.GetSockaddr(), &size) != 0) {
+  for (uint32_t index = 0; index < kPortCount; ++index) {
+    const SocketAddress bound = address->WithPort(kFirstPort + (offset + index) % kPortCount);
+    const ipc::Descriptor udp(socket(address->GetFamily(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    if (udp.Get() >= 0 && bind(udp.Get(), bound.GetSockaddr(), bound.GetSize()) == 0) {
+      ports.push_back(bound.GetPort());
+      if (ports.size() == count) return ports;
+    } else if (errno != EADDRINUSE) {
       return ipc::MakeSystemError(errno, fmt::format("cannot find {} free ports", count));
     }
-    ports.push_back(bound.GetPort());
   }
-  return ports;
+  return ipc::MakeSystemError(EADDRINUSE, fmt::format("cannot find {} free ports", count));
 }
 
 }  // namespace
