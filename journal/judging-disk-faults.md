@@ -106,3 +106,16 @@ daemon must discard. That follows from the log; the seed takes another course on
 
 For the handed-over copies, two wrong guesses came first: to ask the running store for its groups, and to take a second snapshot half a round trip after
 the fault. Each fixed one seed, but small copies share a group, which stays until its last copy goes.
+
+## Campaigns before commit 21b29b59
+
+Each cell has the seeds with a violation, of those that ran, from seeds 100001, 200001 and 300001.
+
+| Mix | Commit 66132bf8 | Commit 05c1b574 | The core of commit 3102ee38 |
+|---|---|---|---|
+| `standard` | 0 of 7,500 | 21 of about 7,500, all `progress` | 0 of 2,400 |
+| `many-disks` | 0 of 1,250 | 3 of 5,000, all `progress` | 1 of 600 |
+| `durability` | 3 of 1,250 | 5 of 5,000 | 0 of 600 |
+| `membership` | | 10 of about 1,300, all `progress` | 3 of 600, all `progress` |
+| `long-outages` | 0 of about 700 | | 0 of 400 |
+| `power-loss` | | | 0 of 400 |
