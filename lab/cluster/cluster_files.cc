@@ -43,6 +43,15 @@ Result<std::vector<uint16_t>> FindFreePorts(const std::string& host, uint32_t co
   return ipc::MakeSystemError(EADDRINUSE, fmt::format("cannot find {} free ports", count));
 }
 
+HostLabels GenerateHostLabels(const LocalClusterOptions& options, uint32_t host) {
+  if (options.rack_count == 0) return {};
+  const uint32_t rack = host * options.rack_count / options.host_count;
+  return {fmt::format("rack{}", rack),
+          options.zone_count == 0
+              ? ""
+              : fmt::format("zone{}", rack * options.zone_count / options.rack_count)};
+}
+
 }  // namespace
 
 Result<ClusterConfig> BuildTestConfig(const LocalClusterOptions& options,
@@ -50,6 +59,14 @@ Result<ClusterConfig> BuildTestConfig(const LocalClusterOptions& options,
   if (options.host_count == 0 || options.host_count > kMaxTestHostCount) {
     return MakeError(ErrorCode::kInvalidArgument, "hosts must be 1 to {}, got {}",
                      kMaxTestHostCount, options.host_count);
+  }
+  if (options.rack_count > options.host_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "racks must be at most hosts ({}), got {}",
+                     options.host_count, options.rack_count);
+  }
+  if (options.zone_count > options.rack_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "zones must be at most racks ({}), got {}",
+                     options.rack_count, options.zone_count);
   }
   if (machines.empty()) machines.push_back(DrawLoopbackAddress());
   const uint32_t port_count = (options.host_count - 1) / machines.size() + 1;
@@ -74,7 +91,8 @@ Result<ClusterConfig> BuildTestConfig(const LocalClusterOptions& options,
     config.hosts.push_back({.id = static_cast<HostId>(host),
                             .name = fmt::format("host{}", host),
                             .address = fmt::format("{}:{}", machines[host % machines.size()],
-                                                   ports[host / machines.size()])});
+                                                   ports[host / machines.size()]),
+                            .labels = GenerateHostLabels(options, host)});
   }
   return config;
 }

@@ -16,6 +16,9 @@ namespace coflow {
 
 struct LocalClusterOptions {
   uint32_t host_count = 4;  // Host i has id i and the name "host<i>".
+  // Consecutive hosts share a rack, and consecutive racks a zone. Zero: no such labels.
+  uint32_t rack_count = 0;
+  uint32_t zone_count = 0;
   double link_mbps = 100;
   bool shape_links = true;
   uint64_t port_buffer_bytes = 128 << 10;

@@ -20,6 +20,10 @@ void AddDirectoryOption(CLI::App& app, std::string& directory) {
 
 void AddSizeOptions(CLI::App& app, LocalClusterOptions& options) {
   app.add_option("--hosts", options.host_count, "Number of hosts")->capture_default_str();
+  app.add_option("--racks", options.rack_count,
+                 "Label consecutive hosts with this many racks; default: no labels");
+  app.add_option("--zones", options.zone_count,
+                 "Label consecutive racks with this many zones; default: no labels");
   app.add_option("--link-mbps", options.link_mbps, "Link rate of each host")->capture_default_str();
   AddLinkFlags(app, options);
 }

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/failure_domains.h"
 #include "coflow/types.h"
 
 namespace coflow {
@@ -22,6 +23,7 @@ struct Membership {
   std::map<uint32_t, double> share_weights;
   // The hosts that an operator has declared gone for good. None of them is in the cluster.
   std::set<HostId> removed_hosts;
+  FailureDomains domains;
 
   [[nodiscard]] bool Contains(HostId host) const {
     return host < link_mbps.size() && link_mbps[host] > 0;

@@ -85,12 +85,15 @@ Result<HostConfig> ClusterConfig::GetEffectiveHost(HostId id) const {
   return host;
 }
 
-std::shared_ptr<const Membership> BuildMembership(const ClusterConfig& config) {
+std::shared_ptr<Membership> BuildMembership(const ClusterConfig& config) {
   auto membership = std::make_shared<Membership>();
   membership->link_mbps.resize(ComputeIdLimit(config));
+  std::vector<HostLabels> labels(membership->link_mbps.size());
   for (const HostConfig& host : config.hosts) {
     membership->link_mbps[host.id] = host.link_mbps != 0 ? host.link_mbps : config.link_mbps;
+    labels[host.id] = host.labels;
   }
+  membership->domains = FailureDomains(labels);
   membership->share_weights = config.share_weights;
   membership->removed_hosts = config.removed_host_ids;
   return membership;

@@ -24,6 +24,7 @@ struct HostConfig {
   std::string data_directory;
   std::string socket_path;
   std::string metrics_address;  // "host:port", for HTTP.
+  HostLabels labels;            // `rack` and `zone` in the file.
 
   bool operator==(const HostConfig&) const = default;
 };
@@ -77,7 +78,7 @@ std::string FormatClusterConfig(const ClusterConfig& config);
 // Validates `config`, then replaces the file atomically.
 Result<> SaveClusterConfig(const ClusterConfig& config, const std::filesystem::path& path);
 
-std::shared_ptr<const Membership> BuildMembership(const ClusterConfig& config);
+std::shared_ptr<Membership> BuildMembership(const ClusterConfig& config);
 // The caller still sets boot_id, clock_id, and socket_buffer_bytes from Link::GetReceiveCapacity.
 Result<NodeOptions> BuildNodeOptions(const ClusterConfig& config, HostId host);
 

@@ -112,6 +112,7 @@ void ReadSection(const toml::node* node, std::string_view title, Diagnostics& di
 
 void ReadHosts(const toml::array& tables, ClusterConfig& config, Diagnostics& diagnostics) {
   absl::flat_hash_map<std::string, uint32_t> first_lines;
+  absl::flat_hash_map<std::string, const HostConfig*> first_rack_hosts;
   config.hosts.reserve(tables.size());
   for (const toml::node& table : tables) {
     HostConfig& host = config.hosts.emplace_back();
@@ -141,6 +142,16 @@ void ReadHosts(const toml::array& tables, ClusterConfig& config, Diagnostics& di
       diagnostics.Report(
           reader.GetSource("address"),
           fmt::format("address {:?} must be one that peers can reach", host.address));
+    }
+    const auto& [rack, zone] = host.labels;
+    const HostConfig& first =
+        *first_rack_hosts.try_emplace(absl::AsciiStrToLower(rack), &host).first->second;
+    if (!rack.empty() && !IsSameKey(first.labels.zone, zone)) {
+      diagnostics.Report(
+          reader.GetSource("zone"),
+          fmt::format("rack {:?} has zone {:?} here, but zone {:?} in host {}; racks "
+                      "in different zones need different names",
+                      rack, zone, first.labels.zone, first.name));
     }
     if (!diagnostics.GetResult()) return;
   }

@@ -22,6 +22,7 @@ struct ByteSize : Range<uint64_t> {};
 
 struct Flag {};
 struct HostName {};
+struct Label {};
 struct Address {};
 struct BindAddress {};
 struct Path {
@@ -59,6 +60,8 @@ void VisitInheritedFields(auto& owner, auto& visit) {
 void VisitHostFields(auto& host, auto& visit) {
   visit("name", host.name, HostName{});
   visit("address", host.address, Address{});
+  visit("rack", host.labels.rack, Label{});
+  visit("zone", host.labels.zone, Label{});
   VisitInheritedFields(host, visit);
 }
 

@@ -10,7 +10,7 @@
 namespace coflow::schema {
 namespace {
 
-constexpr size_t kMaxHostNameSize = 253;
+constexpr size_t kMaxNameSize = 253;
 constexpr size_t kMaxQuotedSize = 120;
 
 constexpr std::pair<std::string_view, double> kByteUnits[] = {
@@ -21,6 +21,15 @@ std::string FormatNode(const toml::node& node) {
   std::ostringstream stream;
   stream << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
   return stream.str();
+}
+
+bool IsValidName(std::string_view name) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
+           character == '_';
+  };
+  return !name.empty() && name.size() <= kMaxNameSize && absl::ascii_isalnum(name.front()) &&
+         std::ranges::all_of(name, is_name_character);
 }
 
 std::optional<uint64_t> ParseByteSize(const toml::node& node) {
@@ -83,18 +92,21 @@ Result<> ReadValue(const toml::node& node, Duration& field, const Range<Duration
 
 Result<> ReadValue(const toml::node& node, std::string& field, HostName /*rule*/) {
   field = node.value_or(std::string());
-  const auto is_name_character = [](char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
-           character == '_';
-  };
   // A name of digits alone could not be told from an id.
-  if (field.size() > kMaxHostNameSize || !std::ranges::all_of(field, is_name_character) ||
-      std::ranges::all_of(field, absl::ascii_isdigit) || !absl::ascii_isalnum(field.front())) {
+  if (!IsValidName(field) || std::ranges::all_of(field, absl::ascii_isdigit)) {
     return MakeValueError(node,
                           "a string of at most 253 letters, digits, '.', '-' and '_' that starts "
                           "with a letter or digit and is not a number");
   }
   return {};
+}
+
+Result<> ReadValue(const toml::node& node, std::string& field, Label /*rule*/) {
+  field = node.value_or(std::string());
+  if (IsValidName(field)) return {};
+  return MakeValueError(node,
+                        "a string of at most 253 letters, digits, '.', '-' and '_' that starts "
+                        "with a letter or digit");
 }
 
 Result<> ReadValue(const toml::node& node, std::string& field, Address /*rule*/) {

@@ -13,6 +13,7 @@ Result<> ReadValue(const toml::node& node, bool& field, Flag rule);
 Result<> ReadValue(const toml::node& node, uint64_t& field, const ByteSize& rule);
 Result<> ReadValue(const toml::node& node, Duration& field, const Range<Duration>& rule);
 Result<> ReadValue(const toml::node& node, std::string& field, HostName rule);
+Result<> ReadValue(const toml::node& node, std::string& field, Label rule);
 Result<> ReadValue(const toml::node& node, std::string& field, Address rule);
 Result<> ReadValue(const toml::node& node, std::string& field, BindAddress rule);
 Result<> ReadValue(const toml::node& node, std::string& field, Path rule);

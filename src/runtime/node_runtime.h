@@ -93,6 +93,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   struct LoadedCluster {
     ClusterConfig config;
     LinkPeers peers;
+    std::shared_ptr<Membership> membership;
   };
 
   MutableBytes ReserveDatagram() override { return reserved_datagram_ = link_->ReserveDatagram(); }

@@ -219,7 +219,8 @@ void NodeRuntime::StartReload() {
     auto loaded = LoadClusterConfig(path).and_then([host_id](ClusterConfig config) {
       const auto log = [](std::string_view text) { LogEvent(spdlog::level::warn, "reload", text); };
       return BuildLinkPeers(config, host_id, log).map([&](LinkPeers peers) {
-        return LoadedCluster{std::move(config), std::move(peers)};
+        auto membership = BuildMembership(config);
+        return LoadedCluster{std::move(config), std::move(peers), std::move(membership)};
       });
     });
     tasks_.Post([this, loaded = std::move(loaded)]() mutable { FinishReload(std::move(loaded)); });
@@ -255,25 +256,27 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must list this host, {}, with id {}",
                      options_.cluster_file.string(), host_.name, host_.id);
   }
-  // Everything but the other hosts and the keys was fixed at the start.
-  ClusterConfig effective = config_;
-  effective.key_file = loaded.config.key_file;
-  effective.hosts = loaded.config.hosts;
-  effective.removed_host_ids = loaded.config.removed_host_ids;
+  // Everything but the other hosts, the labels and the keys was fixed at the start.
+  host_.labels = host->labels;
+  config_.key_file = loaded.config.key_file;
+  config_.removed_host_ids = loaded.config.removed_host_ids;
+  // The comparison omits the hosts, whose formatting would block the event loop.
+  std::vector<HostConfig> hosts = std::exchange(loaded.config.hosts, {});
+  config_.hosts.clear();
   bool needs_restart =
-      *host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config);
+      *host != host_ || FormatClusterConfig(config_) != FormatClusterConfig(loaded.config);
+  config_.hosts = std::move(hosts);
   if (needs_restart) {
     LogEvent(spdlog::level::warn, "reload",
              "changes to this host's entry and to cluster-wide settings need a restart");
   } else if (const auto address =
-                 FindNewBindAddress(effective, host_, loaded.peers, link_->GetBoundAddress())) {
+                 FindNewBindAddress(config_, host_, loaded.peers, link_->GetBoundAddress())) {
     needs_restart = true;
     LogEvent(spdlog::level::warn, "reload",
              fmt::format("this host is bound to {}, and needs a restart to bind {}",
                          FormatAddress(link_->GetBoundAddress()), FormatAddress(*address)));
   }
-  auto membership = std::make_shared<Membership>(*BuildMembership(loaded.config));
-  membership->link_mbps[host_.id] = host_.link_mbps;
+  loaded.membership->link_mbps[host_.id] = host_.link_mbps;
   if (file_system_) {
     executor_->Submit(IoLane::kBlob,
                       {[file_system = file_system_, owner = host_, keyring = loaded.peers.keyring] {
@@ -283,8 +286,7 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   prober_.SetPeers(loaded.peers);
   link_->SetPeers(std::move(loaded.peers));
   now_ = Clock::now();
-  node_->SetMembership(now_, std::move(membership));
-  config_ = std::move(effective);
+  node_->SetMembership(now_, std::move(loaded.membership));
   return needs_restart;
 }
 
