@@ -20,7 +20,8 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
     : options_(std::move(options)),
       shard_count_(shard.count),
       fabric_(queue_, options_.host_count, options_.fabric, options_.seed, shard) {
-  SetMembership({.link_mbps = std::vector(options_.host_count, options_.fabric.link_mbps)});
+  SetMembership({.link_mbps = std::vector(options_.host_count, options_.fabric.link_mbps),
+                 .domains = FailureDomains(options_.labels)});
   options_.node.allow_single_copy |= options_.host_count == 1;  // As `coflow cluster up` does.
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
@@ -43,6 +44,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
 
 void SimulatedCluster::SetMemberCount(size_t member_count) {
   Membership membership{std::vector(member_count, options_.fabric.link_mbps)};
+  membership.domains = options_.node.membership->domains;
   for (size_t host = member_count; host < options_.host_count; ++host)
     membership.removed_hosts.insert(static_cast<HostId>(host));
   SetMembership(std::move(membership));
@@ -59,6 +61,12 @@ void SimulatedCluster::SetMembers(const std::vector<HostId>& hosts, bool is_memb
       membership.removed_hosts.insert(host);
     }
   }
+  SetMembership(std::move(membership));
+}
+
+void SimulatedCluster::SetLabels(const std::vector<HostLabels>& labels) {
+  Membership membership = *options_.node.membership;
+  membership.domains = FailureDomains(labels);
   SetMembership(std::move(membership));
 }
 

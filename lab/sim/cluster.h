@@ -41,6 +41,8 @@ class SimulatedCluster {
   void SetMemberCount(size_t member_count);
   // Adds `hosts` to the cluster, or removes them and lists them in `removed_host_ids`.
   void SetMembers(const std::vector<HostId>& hosts, bool is_member);
+  // Changes the racks and zones in every cluster file. `labels` is indexed by HostId.
+  void SetLabels(const std::vector<HostLabels>& labels);
   // Changes the link_mbps of `host` in every node's membership, and not in the fabric.
   void SetConfiguredMbps(HostId host, double link_mbps);
   // Deletes the entries of `hosts` from every cluster file, without declaring them removed.

@@ -56,6 +56,7 @@ struct SimulatedClusterOptions {
   std::function<void(Time, HostId, const Stamp&)> on_stamp;
   std::function<void(HostId, const OutcomeRecord&)> on_outcome;
   std::function<void(Time, HostId, std::string_view)> on_warning;
+  std::vector<HostLabels> labels;  // By HostId, in the first cluster file.
 };
 
 }  // namespace coflow
