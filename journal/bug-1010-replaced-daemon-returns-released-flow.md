@@ -1,19 +1,17 @@
 # K1010: A daemon that another has replaced returns a flow that its replacement has released
 
-Status: open, partly fixed
+Status: fixed
 Severity: wrong answer
 
 **Found by** reading the code, and reproduced on 0.6.0 by a model-run review.
 
 **Symptom.** An operator starts a second daemon with the id of a paused one, and a job releases a flow there. The first daemon resumes, and a `Read` on it returns that flow.
-The bytes are right, and nothing is lost.
+If it is cut off from its witnesses, it also lists the released coflow, reports a bulk coflow that its replacement has completed as `missed`,
+and confirms the release of a flow that only its replacement has.
 
-**Cause.** A `Read` used only the daemon's own table, and a daemon learned of its replacement only at its next heartbeat.
+**Cause.** These answers used only the daemon's own table. A first fix added a lease, but still answered once the witnesses had been silent for `outcome_timeout`.
 
-**Fix.** A [read lease](read-lease.md). A replaced daemon that reaches its witnesses now fails the `Read` with `unavailable`.
+**Fix.** Each of them waits for the [read barrier](read-lease.md), and fails with `unavailable` without it. `coflow recover` on the first daemon refuses if a voter's set names another directory.
 
-**Still open.** A daemon whose witnesses do not respond within `outcome_timeout` serves the `Read`. It cannot tell their outage from its replacement,
-and the alternative is to fail every `Read` during such an outage. Until that is decided, stop a daemon for good before you replace it.
-
-**Tests.** `DuplicateDaemonTest.ReplacedDaemonReturnsNoFlowThatItsReplacementHasReleased`. Scripts: `operations/replaced_daemon_returns_released_flow` holds, and
-`operations/isolated_replaced_daemon_returns_released_flow` is expected to fail.
+**Tests.** `DuplicateDaemonTest.ReplacedDaemonReturnsNoFlowThatItsReplacementHasReleased` and `IsolatedDaemonTest`. Scripts: `operations/replaced_daemon_returns_released_flow` and
+`operations/isolated_replaced_daemon_returns_released_flow`.

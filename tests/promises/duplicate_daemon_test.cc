@@ -169,6 +169,115 @@ TEST_F(DuplicateDaemonTest, ReplacedDaemonReturnsNoFlowThatItsReplacementHasRele
   }
 }
 
+// Host 0 has two machines, of which the first is cut off while the second replaces it.
+class IsolatedDaemonTest : public QuorumTest {
+ protected:
+  void StartReplacement() {
+    GetHost(0).SwapMachine();
+    StartHosts({0});
+  }
+  void ResumeFirstDaemon() {
+    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth);
+    GetHost(0).SwapMachine();
+  }
+  void ExpectUnavailable(const Log& request) {
+    ASSERT_EQ(GetError(request), ErrorCode::kUnavailable);
+    EXPECT_THAT(request->GetLast<Error>()->message,
+                testing::AllOf(testing::HasSubstr("host 1 does not respond"),
+                               testing::HasSubstr("coflow recover")));
+  }
+};
+
+TEST_F(IsolatedDaemonTest, NeitherReturnsNorListsAFlowThatItsReplacementHasReleased) {
+  for (const size_t host_count : {2, 3, 9}) {
+    for (const Duration idle_time : {0ms, 10'000ms}) {
+      SCOPED_TRACE(testing::Message() << host_count << " " << idle_time / 1ms);
+      StartCluster(host_count);
+      const Coflow coflow = StoreCoflow();
+      cluster->RunFor(idle_time);
+      StartReplacement();
+      ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+      ResumeFirstDaemon();
+      ExpectUnavailable(GetHost(0).Submit(ReadRequest{coflow.spec}));
+      ExpectUnavailable(
+          GetHost(0).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true}));
+      ExpectUnavailable(GetHost(0).Submit(ListRequest{}));
+      ExpectUnavailable(GetHost(0).Submit(ListRequest{{.id = coflow.spec.id}}));
+      EXPECT_EQ(GetError(GetHost(0).Submit(ListRequest{{.is_running_only = true}})), std::nullopt);
+      cluster->GetFabric().HealPartitions();
+      ExpectUnavailableRead(coflow, "another daemon");
+    }
+  }
+}
+
+TEST_F(IsolatedDaemonTest, ReportsNoMissOfACoflowThatItsReplacementHasCompleted) {
+  Coflow coflow = Create(0, {.timeout = 20s, .flows = {{0, 0, sender}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  StartReplacement();
+  ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
+  ResumeFirstDaemon();
+  cluster->RunFor(40s);
+  EXPECT_EQ(GetError(GetHost(0).Submit(StatusRequest{coflow.spec})), ErrorCode::kUnavailable);
+  ExpectUnavailable(GetHost(0).Submit(ReadRequest{coflow.spec}));
+  EXPECT_EQ(GetHost(0).GetMetrics().coflows_missed, 0U);
+}
+
+TEST_F(IsolatedDaemonTest, ConfirmsNoReleaseOfAFlowThatOnlyItsReplacementHas) {
+  StoreCoflow();
+  StartReplacement();
+  const Coflow coflow = Launch(4, {.timeout = 900ms, .flows = {{0, 0, sender}}}, kFlowBytes);
+  ASSERT_EQ(GetError(coflow.sends[0]), std::nullopt);
+  ResumeFirstDaemon();
+  ExpectUnavailable(GetHost(0).Submit(ReleaseRequest{coflow.spec, {0}}));
+}
+
+TEST_F(IsolatedDaemonTest, ReadSucceedsAfterTheHeal) {
+  for (const size_t host_count : {2, 3, 9}) {
+    SCOPED_TRACE(host_count);
+    StartCluster(host_count);
+    const Coflow coflow = StoreCoflow();
+    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth);
+    cluster->RunFor(60s);
+    ExpectUnavailable(GetHost(0).Submit(ReadRequest{coflow.spec}));
+    cluster->GetFabric().HealPartitions();
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
+TEST_F(IsolatedDaemonTest, ReadSucceedsAfterRecover) {
+  const Coflow coflow = StoreCoflow();
+  for (const HostId host : {1, 2, 3}) LoseHost(host);
+  cluster->RunFor(60s);
+  ExpectUnavailable(GetHost(0).Submit(ReadRequest{coflow.spec}));
+  cluster->SetMembers({1, 2, 3}, false);
+  ASSERT_TRUE(RecoverHistory(0));
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(IsolatedDaemonTest, RecoverRefusesIfAVoterKnowsOfTheReplacement) {
+  const Coflow coflow = StoreCoflow();
+  StartReplacement();
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  cluster->RunFor(5s);
+  ResumeFirstDaemon();
+  RemoveHosts({1, 2, 3});
+  cluster->RunFor(20s);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_FALSE(RecoverHistory(0));
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kUnavailable);
+}
+
+TEST_F(IsolatedDaemonTest, ReadNeedsNoWitnessWhileHalfOfTheVotersRespond) {
+  StartCluster(9);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(1s);
+  for (const HostId host : {1, 2, 3}) GetHost(host).Kill();
+  const Time start_time = cluster->GetTime();
+  EXPECT_TRUE(IsReadable(coflow));
+  EXPECT_LT(cluster->GetTime(), start_time + 100ms);
+}
+
 TEST_F(DuplicateDaemonTest, OnlyAReadAfterTheLeaseAsksTheWitnesses) {
   int check_count = 0;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
@@ -183,7 +292,7 @@ TEST_F(DuplicateDaemonTest, OnlyAReadAfterTheLeaseAsksTheWitnesses) {
   const Time start_time = cluster->GetTime();
   for (int count = 0; count < 5; ++count) EXPECT_TRUE(IsReadable(coflow));
   EXPECT_LT(cluster->GetTime(), start_time + 100ms);
-  EXPECT_EQ(check_count, 6);
+  EXPECT_EQ(check_count, 3 + 5);  // Its repetition asks the two spares too.
 }
 
 TEST_F(DuplicateDaemonTest, RandomOverlapsLoseNoFlow) {

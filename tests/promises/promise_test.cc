@@ -40,19 +40,27 @@ TEST_F(PromiseTest, CancelStopsTheSecondCopyOfAFlowWithinOneHost) {
   EXPECT_LT(cluster->SumMetrics().payload_bytes_sent, 20'000'000U);
 }
 
-TEST_F(PromiseTest, BulkCoflowEndsAlthoughItsWitnessesNeverReturn) {
+// The lead cannot tell their loss from a partition behind which its replacement has succeeded.
+TEST_F(PromiseTest, BulkCoflowWithoutWitnessesIsUnavailableUntilTheyReturn) {
   Start({.host_count = 3});
   Coflow coflow = Create(0, {.timeout = 5s, .flows = MakeFanIn(0, 1, 2)});
   Open(coflow);
   cluster->RunFor(1s);
   GetHost(1).Kill();
   GetHost(2).Kill();
-  EXPECT_THAT(GetStatuses(coflow.watch), ElementsAre(Status::kDemoted, Status::kMissed));
+  EXPECT_THAT(GetStatuses(coflow.watch), ElementsAre(Status::kDemoted));
+  ASSERT_EQ(GetError(coflow.watch), ErrorCode::kUnavailable);
+  EXPECT_THAT(coflow.watch->GetLast<Error>()->message,
+              testing::HasSubstr("host 1 does not respond, host 2 does not respond"));
+  cluster->RunFor(200s);
+  EXPECT_EQ(GetHost(0).GetMetrics().lagging_witnesses, 2U);
+  ASSERT_TRUE(GetHost(1).Start());
+  cluster->RunFor(1s);
+  EXPECT_THAT(GetStatuses(GetHost(0).Submit(WatchRequest{coflow.spec})),
+              ElementsAre(Status::kMissed));
   cluster->RunFor(200s);
   EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
-  EXPECT_EQ(GetHost(0).GetMetrics().unreachable_peers, 0U);
   EXPECT_EQ(GetHost(0).GetMetrics().own_facts, 0U);
-  EXPECT_EQ(GetHost(0).GetMetrics().lagging_witnesses, 2U);
 }
 
 // A reboot of every host makes the coflow miss before its deadline.

@@ -1,6 +1,6 @@
-// Asks an owner's witnesses whether they still store its ballot. Another daemon with the owner's id
-// needs a read quorum for its election, so a write quorum shows that there was none. Unlike a
-// commit, this writes nothing, and so works on a full disk.
+// Asks an owner's voters whether they still store its ballot. Another daemon with the owner's id
+// needs most of the witnesses and most of the voters for its election, so half of either show that
+// there was none. Unlike a commit, this writes nothing, and so works on a full disk.
 #pragma once
 
 #include <deque>
@@ -14,16 +14,16 @@ class BallotCheck {
   BallotCheck(NodeServices& services, Transmitter& transmitter, const WitnessGroup& group)
       : services_(services), transmitter_(transmitter), group_(group) {}
 
-  // Calls `on_confirmed` once a write quorum has responded. It repeats nothing, and drops the
+  // Calls `on_confirmed` once enough voters have responded. It repeats nothing, and drops the
   // oldest checks if too many wait.
-  void StartCheck(std::function<void()> on_confirmed);
+  void StartCheck(bool asks_spares, std::function<void()> on_confirmed);
   void HandleResponse(HostId peer, const WitnessStateFrame& frame);
 
  private:
   struct Check {
     uint64_t request_id = 0;
     Ballot ballot;
-    std::vector<HostId> confirming_hosts;
+    std::vector<HostDirectory> confirming_directories;
     std::function<void()> on_confirmed;
   };
 

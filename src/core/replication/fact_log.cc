@@ -164,21 +164,17 @@ void FactLog::RecommitFacts(CoflowKey key, FactKind kind, std::function<void()> 
 }
 
 void FactLog::ConfirmCurrent(std::function<void()> callback) {
-  if (IsCaughtUp()) RenewLease(std::move(callback));
+  if (IsCaughtUp()) RenewLease(/*is_retry=*/false, std::move(callback));
 }
 
-void FactLog::RenewLease(std::function<void()> callback) {
+void FactLog::RenewLease(bool is_retry, std::function<void()> callback) {
+  if (is_retry) group_.RepeatRequests();
   // An idle owner notices a later ballot or a lost witness only when it writes.
   if (IsCaughtUp() && uncommitted_changes_.empty()) ApplyChange(kEndFactId, nullptr);
-  ballot_check_.StartCheck([this, time = services_.now, callback = std::move(callback)] {
+  ballot_check_.StartCheck(is_retry, [this, time = services_.now, callback = std::move(callback)] {
     lease_.Renew(time);
     callback();
   });
-}
-
-bool FactLog::NeedsLeaseRenewal() const {
-  return !lease_.IsValid(services_.now) &&
-         services_.now - services_.options.outcome_timeout < group_.GetStallTime();
 }
 
 std::optional<CoflowKey> FactLog::TakeNextKey(std::optional<CoflowKey>& cursor) const {

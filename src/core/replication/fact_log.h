@@ -109,10 +109,9 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   // caller's peer must repeat its request.
   void ConfirmCurrent(std::function<void()> callback);
   // The same, but also during the catch-up, and so without that meaning of an absent fact.
-  void RenewLease(std::function<void()> callback);
-  // False also after outcome_timeout without a quorum, when a renewal would only delay the read.
-  [[nodiscard]] bool NeedsLeaseRenewal() const;
-  [[nodiscard]] Time GetPredecessorLeaseExpiry() const { return lease_.GetPredecessorExpiry(); }
+  // `is_retry`: an earlier call got no quorum.
+  void RenewLease(bool is_retry, std::function<void()> callback);
+  [[nodiscard]] const ReadLease& GetLease() const { return lease_; }
   // Set for good once another daemon has replaced this one, whose table is then outdated.
   [[nodiscard]] std::optional<Error> GetFencingError() const;
 

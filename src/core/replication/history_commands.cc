@@ -175,7 +175,9 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
 
 bool HistoryCommands::IsTableCurrent(const WitnessSearch& search) const {
   const WitnessSet* set = search.FindCurrentSet();
+  // A daemon that has replaced this one has named its own directory in the set.
   return set != nullptr && set->GetHistory() == group_.GetWitnessSet().GetHistory() &&
+         !IsBackup(*set, services_.options.host, table_.GetDirectoryId()) &&
          std::ranges::none_of(search.GetResponses(),
                               [&](const auto& entry) { return group_.IsReplacedBy(entry.second); });
 }

@@ -13,12 +13,13 @@ class ReadLease {
  public:
   static constexpr Duration kDuration = std::chrono::milliseconds(250);
 
-  [[nodiscard]] bool IsValid(Time now) const { return now < expiry_; }
+  // No other daemon was elected before this time.
+  [[nodiscard]] Time GetConfirmationTime() const { return confirmation_time_; }
   // The lease of every earlier daemon has ended by this time.
   [[nodiscard]] Time GetPredecessorExpiry() const { return predecessor_expiry_; }
 
   // A write quorum had this daemon's ballot at `time` or later.
-  void Renew(Time time) { expiry_ = std::max(expiry_, time + kDuration); }
+  void Renew(Time time) { confirmation_time_ = std::max(confirmation_time_, time); }
   void HandleChange(Time now) { change_times_.push_back(now); }
   // For the oldest uncommitted change.
   void HandleCommit() {
@@ -30,7 +31,7 @@ class ReadLease {
   }
 
  private:
-  Time expiry_ = Time::min();
+  Time confirmation_time_ = Time::min();
   Time predecessor_expiry_ = Time::min();
   std::deque<Time> change_times_;
 };

@@ -114,8 +114,8 @@ class WitnessGroup {
   [[nodiscard]] bool IsReplacedBy(const WitnessStateFrame& response) const;
   // Whether every witness has a session, and the set is not being changed.
   [[nodiscard]] bool HasAllSessions() const;
-  // Whether the acknowledgements of `hosts` would commit a change now.
-  [[nodiscard]] bool IsWriteQuorum(const std::vector<HostId>& hosts) const;
+  // Whether no other coordinator can have been elected while `directories` had this one's ballot.
+  [[nodiscard]] bool ExcludesElection(const std::vector<HostDirectory>& directories) const;
   // The highest sequence, up to `last_sequence`, that a write quorum has synced.
   [[nodiscard]] uint64_t GetQuorumSequence(uint64_t last_sequence) const;
   // Whether every later catch-up will find the changes up to `sequence`, once this host has synced

@@ -106,9 +106,20 @@ bool WitnessGroup::HasCommitQuorum(LinkPredicate predicate) const {
   return GetWitnesses().empty() ? links_.empty() : HasReplicaQuorum(set.current, predicate);
 }
 
-bool WitnessGroup::IsWriteQuorum(const std::vector<HostId>& hosts) const {
-  return HasCommitQuorum(
-      [&](const WitnessLink& link) { return std::ranges::count(hosts, link.host) > 0; });
+// They must intersect every quorum of HasElectionQuorum. A set without witnesses elects only the
+// directory that it names.
+bool WitnessGroup::ExcludesElection(const std::vector<HostDirectory>& directories) const {
+  const auto intersects_quorums = [&](const Voters& voters) {
+    const auto has_ballot = [&](HostId host) {
+      const auto found = std::ranges::find(directories, host, &HostDirectory::host);
+      return found != directories.end() &&
+             IsNamedVoter(GetWitnessSet(), voters, host, {.directory_id = found->directory_id});
+    };
+    return HasQuorum(Quorum::kWrite, voters.witnesses, has_ballot) ||
+           HasQuorum(Quorum::kWrite, ListVoters(voters), has_ballot);
+  };
+  return state_ == CoordinatorState::kElected &&
+         (GetWitnesses().empty() || HoldsForBothSides(GetWitnessSet(), intersects_quorums));
 }
 
 uint64_t WitnessGroup::GetQuorumSequence(uint64_t last_sequence) const {

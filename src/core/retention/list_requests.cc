@@ -3,11 +3,24 @@
 #include "base/error.h"
 
 namespace coflow {
+namespace {
+
+// The report of a running coflow is only this daemon's view, and explains its outage.
+bool NeedsConfirmation(const ListRequest& request, const ReportList& page) {
+  const auto is_unreplicated = [](const CoflowReport& report) {
+    return report.spec.recomputable || !IsFinalUpdate(report.spec, report.update);
+  };
+  return !request.filter.is_running_only && !(request.filter.id && !page.reports.empty() &&
+                                              std::ranges::all_of(page.reports, is_unreplicated));
+}
+
+}  // namespace
 
 void ListRequests::HandleRequest(RequestHandle handle, uint32_t uid, const ListRequest& request) {
   constexpr int kTimeoutMultiple = 5;
   const Request waiting{handle, uid, request,
-                        services_.now + kTimeoutMultiple * services_.options.outcome_timeout};
+                        services_.now + kTimeoutMultiple * services_.options.outcome_timeout,
+                        services_.now};
   if (AnswerRequest(waiting)) return;
   requests_.push_back(waiting);
   timer_.SetIfEarlier(waiting.expiry);
@@ -16,7 +29,17 @@ void ListRequests::HandleRequest(RequestHandle handle, uint32_t uid, const ListR
 bool ListRequests::AnswerRequest(const Request& request) {
   std::optional<NodeReply> reply;
   if (!request.request.filter.is_running_only) reply = facts_.GetFencingError();
-  if (!reply) reply = build_page_(request.request, request.uid);
+  std::optional<ReportList> page = reply ? std::nullopt : build_page_(request.request, request.uid);
+  if (page && NeedsConfirmation(request.request, *page) &&
+      !barrier_.IsConfirmed(request.confirmation_time)) {
+    barrier_.WaitUntilConfirmed(request.confirmation_time, [this, request](Result<> confirmed) {
+      if (!confirmed) return services_.environment.SendReply(request.handle, confirmed.error());
+      requests_.push_back(request);
+      timer_.Set(services_.now);
+    });
+    return true;
+  }
+  if (page) reply = std::move(*page);
   if (!reply && services_.now >= request.expiry) {
     reply =
         facts_.ExplainError(MakeError(ErrorCode::kUnavailable,

@@ -1,10 +1,11 @@
 // Answers the clients' ListRequests. Until this host has caught up, its tables can lack coflows, or
-// have released ones from an old disk, so a request waits for that.
+// have released ones from an old disk, so a request waits for that. So can the tables of a daemon
+// that another has replaced, so it then waits for the ReadBarrier.
 #pragma once
 
 #include <deque>
 
-#include "core/replication/fact_log.h"
+#include "core/replication/read_barrier.h"
 
 namespace coflow {
 
@@ -13,9 +14,10 @@ class ListRequests {
   // Returns nothing while the page depends on the catch-up.
   using PageCallback = std::function<std::optional<ReportList>(const ListRequest&, uint32_t uid)>;
 
-  ListRequests(NodeServices& services, const FactLog& facts, PageCallback build_page)
+  ListRequests(NodeServices& services, FactLog& facts, PageCallback build_page)
       : services_(services),
         facts_(facts),
+        barrier_(services, facts),
         build_page_(std::move(build_page)),
         timer_(services.timers, [this] { AnswerRequests(); }) {}
 
@@ -28,14 +30,16 @@ class ListRequests {
     uint32_t uid = 0;
     ListRequest request;
     Time expiry;
+    Time confirmation_time;  // See ReadBarrier::IsConfirmed.
   };
 
-  // Returns false if the request goes on waiting.
+  // Returns false if the request goes on waiting for the catch-up.
   bool AnswerRequest(const Request& request);
   void AnswerRequests();
 
   NodeServices& services_;
   const FactLog& facts_;
+  ReadBarrier barrier_;
   PageCallback build_page_;
   std::deque<Request> requests_;
   Timer timer_;

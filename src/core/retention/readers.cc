@@ -114,7 +114,7 @@ bool Readers::KeepWaiting(Operation& operation, Duration timeout) {
 }
 
 std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operation& operation) {
-  if (services_.now >= operation.reply_time) return Done{};
+  if (services_.now >= operation.reply_time) return FinishRelease(handle, operation);
   if (operation.reply_time != kNever) return std::nullopt;
   const CoflowView& view = *operation.view;
   Holding* holding = inventory_.FindHolding(view.key);
@@ -153,37 +153,54 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
     return std::nullopt;
   if (operation.kind >= Kind::kRelease) return AdvanceRelease(handle, operation);
   if (auto error = facts_.GetFencingError()) return std::move(*error);
-  // A daemon that has replaced this one unnoticed can have received the flows, or released them.
-  const bool needs_confirmation = holding == nullptr
-                                      ? view.GetOutcome().IsSuccess() && view.GetFlowCount() != 0U
-                                      : facts_.NeedsLeaseRenewal();
-  if (needs_confirmation && !view.spec.recomputable && AwaitsConfirmation(handle, operation))
-    return std::nullopt;
   if (holding != nullptr && owner_check_.DefersRead(*holding)) return std::nullopt;
   if (holding != nullptr && holding->state == HoldingState::kSealed) {
     if (!std::exchange(operation.has_searched_outcome, true)) outcome_search_.StartSearch(*holding);
     if (outcome_search_.IsSearching(view.key)) return std::nullopt;
   }
+  if (const std::optional<Time> time = GetConfirmationTime(operation, holding)) {
+    std::optional<Result<>> confirmed = ConfirmTable(handle, operation, *time);
+    if (!confirmed) return std::nullopt;
+    if (!*confirmed) return std::move(confirmed->error());
+    // Until its lease ends, a replaced daemon can name the flows that this one has as missing.
+    const Time lease_expiry = facts_.GetLease().GetPredecessorExpiry();
+    if (holding != nullptr && !holding->outcome.IsSuccess() && services_.now < lease_expiry) {
+      operation.timer.Set(lease_expiry);
+      return std::nullopt;
+    }
+  }
   return AdvanceRead(operation);
 }
 
-bool Readers::AwaitsConfirmation(RequestHandle handle, Operation& operation) {
-  const Duration timeout = services_.options.outcome_timeout;
-  if (operation.confirmation_expiry == kNever)
-    operation.confirmation_expiry = services_.now + timeout;
-  if (services_.now < operation.confirmation_expiry &&
-      services_.now >= operation.next_confirmation_time) {
-    const Duration elapsed = timeout - (operation.confirmation_expiry - services_.now);
-    operation.next_confirmation_time = services_.now + elapsed + 4 * facts_.GetCommitLatency();
-    facts_.RenewLease([this, handle, key = operation.view->key] {
-      if (Operation* waiting = operations_.Find(key, handle))
-        waiting->confirmation_expiry = services_.now;
-      NoteChange(key);
-    });
+// A daemon that has replaced this one unnoticed can have received the flows, or released them. The
+// lease delays only its releases and its partial results, and not a success.
+std::optional<Time> Readers::GetConfirmationTime(const Operation& operation,
+                                                 const Holding* holding) const {
+  const CoflowView& view = *operation.view;
+  const bool is_final = view.GetOutcome().IsFinal(view.spec) ||
+                        (holding != nullptr && holding->outcome.IsFinal(view.spec));
+  const bool is_released =
+      holding != nullptr && holding->state == HoldingState::kReleased && holding->was_sealed;
+  if (view.spec.recomputable || is_released || view.IsMoved(services_.options.host) ||
+      (!is_final && operation.kind == Kind::kRead)) {
+    return std::nullopt;
   }
-  if (services_.now >= operation.confirmation_expiry) return false;
-  operation.timer.Set(std::min(operation.next_confirmation_time, operation.confirmation_expiry));
-  return true;
+  if (!view.GetOutcome().IsSuccess() || (holding != nullptr && holding->was_sealed))
+    return barrier_.GetLeaseStart();
+  if (holding == nullptr && view.GetFlowCount() == 0U) return std::nullopt;
+  return services_.now;
+}
+
+std::optional<Result<>> Readers::ConfirmTable(RequestHandle handle, Operation& operation,
+                                              Time time) {
+  if (std::exchange(operation.has_requested_confirmation, true)) return operation.confirmation;
+  if (barrier_.IsConfirmed(time)) return operation.confirmation = Result<>();
+  barrier_.WaitUntilConfirmed(time, [this, handle, key = operation.view->key](Result<> result) {
+    if (Operation* waiting = operations_.Find(key, handle))
+      waiting->confirmation = std::move(result);
+    NoteChange(key);
+  });
+  return std::nullopt;
 }
 
 // Only an entry of the manifest can record the release of a single flow.
@@ -211,10 +228,13 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
   if (!operation.is_committing) {
     Holding* holding = inventory_.FindHolding(view.key);
     if (auto error = CheckReleasedFlows(operation, holding)) return std::move(*error);
+    if (!view.spec.recomputable &&
+        (holding == nullptr || holding->state != HoldingState::kReleased))
+      operation.release_time = std::min(operation.release_time, services_.now);
     if (holding == nullptr && operation.flow_ids.empty() &&
         !inventory_.HasRoomForHolding(view.spec.owner_uid)) {
       // No flow can arrive after a final outcome, so that release needs no record.
-      if (view.GetOutcome().IsFinal(view.spec)) return Done{};
+      if (view.GetOutcome().IsFinal(view.spec)) return FinishRelease(handle, operation);
       return MakeError(
                  ErrorCode::kResourceExhausted,
                  "cannot record the release of coflow {}: uid {} has reached its share of the "
@@ -249,14 +269,10 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
           if (release == nullptr) return;
           // The Receipts leave now. A job at its senders' quotas sends again after the reply.
           const Duration delay = release->kind == Kind::kRelease ? 2 * kLazyDelay : Duration{};
-          const Time reply_time =
-              std::max(services_.now + delay, facts_.GetPredecessorLeaseExpiry());
-          if (is_written && reply_time > services_.now) {
-            release->reply_time = reply_time;
-            release->timer.Set(reply_time);
-          } else if (is_written) {
-            operations_.Erase(key, handle);
-            services_.environment.SendReply(handle, Done{});
+          if (is_written) {
+            release->reply_time =
+                std::max(services_.now + delay, facts_.GetLease().GetPredecessorExpiry());
+            release->timer.Set(release->reply_time);
           } else {
             release->is_committing = false;
             NoteChange(key);
@@ -268,6 +284,15 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
   return facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
                                        "the release of coflow {} is not durable yet", view.spec.id)
                                  .value());
+}
+
+// A commit confirms the table. A release that has found nothing to write needs a ballot check,
+// because a daemon that has replaced this one can have those flows.
+std::optional<NodeReply> Readers::FinishRelease(RequestHandle handle, Operation& operation) {
+  if (operation.release_time == kNever) return Done{};
+  std::optional<Result<>> confirmed = ConfirmTable(handle, operation, operation.release_time);
+  if (!confirmed) return std::nullopt;
+  return *confirmed ? NodeReply(Done{}) : std::move(confirmed->error());
 }
 
 std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
@@ -323,7 +348,8 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   const bool has_expired_early = holding != nullptr && !has_record &&
                                  holding->digest.flow_count == 0 && outcome.IsFailure(spec);
   if (holding != nullptr && holding->state == HoldingState::kReleased && !has_expired_early) {
-    if (!has_record && !outcome.IsFailure(spec)) return MakeUnknownOutcomeError(spec);
+    if (!has_record && !outcome.IsFailure(spec))
+      return facts_.ExplainError(MakeUnknownOutcomeError(spec));
     return MakeError(ErrorCode::kNotFound,
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
         .value();

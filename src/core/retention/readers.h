@@ -2,6 +2,7 @@
 // host to know what it has of the coflow. A read also waits for flows that are being recovered.
 #pragma once
 
+#include "core/replication/read_barrier.h"
 #include "core/retention/copy_search.h"
 #include "core/retention/directory_owner_check.h"
 #include "core/retention/outcome_search.h"
@@ -24,7 +25,8 @@ class Readers {
         scrubber_(scrubber),
         search_(search),
         outcome_search_(outcome_search),
-        owner_check_(owner_check) {}
+        owner_check_(owner_check),
+        barrier_(services, facts) {}
 
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
@@ -50,13 +52,14 @@ class Readers {
     CollectionVersion collection_version;  // For which a read's `next_index` and `data` are valid.
     Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
-    Time reply_time = kNever;  // Of a release that is committed.
+    Time release_time = kNever;  // Unless this host had released the coflow before.
+    Time reply_time = kNever;    // Of a release that is committed.
     bool has_searched_outcome = false;
     size_t missing_count = 0;  // In the manifest, when a read last waited for a flow.
     Time expiry = kNever;      // Of the current wait.
-    // See AwaitsConfirmation.
-    Time confirmation_expiry = kNever;
-    Time next_confirmation_time = Time::min();
+    // See ConfirmTable.
+    bool has_requested_confirmation = false;
+    std::optional<Result<>> confirmation;
     Timer timer;
   };
 
@@ -66,13 +69,17 @@ class Readers {
   // These return the reply, or nothing if the request goes on.
   std::optional<NodeReply> AdvanceOperation(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
+  std::optional<NodeReply> FinishRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRead(Operation& operation);
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding, bool is_success);
   [[nodiscard]] NodeReply ReadUnrecordedFlows(Operation& operation) const;
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;
-  // Repeats FactLog::RenewLease. Returns false once that has succeeded or timed out.
-  bool AwaitsConfirmation(RequestHandle handle, Operation& operation);
+  // Returns nothing until the ReadBarrier has a result for `time`, which only the first call uses.
+  std::optional<Result<>> ConfirmTable(RequestHandle handle, Operation& operation, Time time);
+  // The `time` that a read needs, unless another daemon cannot have made its reply wrong.
+  [[nodiscard]] std::optional<Time> GetConfirmationTime(const Operation& operation,
+                                                        const Holding* holding) const;
   // The host that may yet return an absent flow.
   [[nodiscard]] std::optional<HostId> FindSource(const ManifestFlow& flow) const;
   // Whether this host still has bytes of the absent flow that are not known to be damaged.
@@ -91,6 +98,7 @@ class Readers {
   const CopySearch& search_;
   OutcomeSearch& outcome_search_;
   const DirectoryOwnerCheck& owner_check_;
+  ReadBarrier barrier_;
   RequestTable<Operation> operations_;
   std::vector<CoflowKey> changed_keys_;
   absl::btree_set<CoflowKey> unrecovered_keys_;

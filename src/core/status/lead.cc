@@ -24,6 +24,7 @@ Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWr
       peers_(peers),
       log_(log),
       facts_(facts),
+      barrier_(services, facts),
       timing_(timing),
       announcer_(announcer),
       shedder_(shedder),

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "core/port/load_shedder.h"
+#include "core/replication/read_barrier.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/led_coflow.h"
 #include "core/user_counts.h"
@@ -108,6 +109,7 @@ class Lead {
   Peers& peers_;
   LogWriter& log_;
   FactLog& facts_;
+  ReadBarrier barrier_;
   const Timing& timing_;
   StatusAnnouncer& announcer_;
   LoadShedder& shedder_;

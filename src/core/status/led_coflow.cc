@@ -518,8 +518,7 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
       SetMonitoring(false);
     }
     SetState(state_, LeadState::kCommitting);
-    // After a pause, the commit must have time to show that another daemon has replaced this one.
-    timer_.Set(std::max(GetResumptionEnd(), services.now + services.options.outcome_timeout / 4));
+    timer_.Set(std::max(GetResumptionEnd(), services.now));
   }
   const bool is_demotion = !outcome.HasEnded() && outcome.IsDemoted();
   const bool needs_commit = decided_.IsSuccess() || (IsResumable() && !is_demotion);
@@ -763,10 +762,22 @@ void LedCoflow::HandleDrain() {
   if (HasUnwrittenAcknowledgement()) timer_.SetIfEarlier(GetServices().now);
 }
 
+// No later daemon can still decide a success, but one that has replaced this one can have done so.
+// Until that is ruled out, the followers report an unknown outcome, as for any silent lead.
+void LedCoflow::AnnounceUncommittedMiss() {
+  const Time now = GetServices().now;
+  lead_.barrier_.WaitUntilConfirmed(now, [&lead = lead_, key = key_](Result<> confirmed) {
+    LedCoflow* coflow = lead.FindCoflow(key);
+    if (coflow == nullptr || coflow->state_ != LeadState::kCommitting) return;
+    if (confirmed) return coflow->AnnounceOutcome(coflow->decided_);
+    if (!lead.facts_.GetFencingError()) coflow->AnnounceUncommittedMiss();
+  });
+}
+
 void LedCoflow::HandleTimeout() {
   if (state_ == LeadState::kPolling) return CommitResumption();
   if (state_ == LeadState::kCommitting) {
-    if (!decided_.IsSuccess() && !lead_.facts_.GetFencingError()) AnnounceOutcome(decided_);
+    if (!decided_.IsSuccess()) AnnounceUncommittedMiss();
     return;
   }
   if (state_ != LeadState::kFinished) {

@@ -159,6 +159,7 @@ class LedCoflow {
   void AnnounceOutcome(const Outcome& outcome);
   void AnnounceMoves();
   void AnnounceToWatchers();
+  void AnnounceUncommittedMiss();
   void AnnounceTo(HostId host);
   void MonitorDemotion(HostId receiver);
   // Whether flows were moved to `host`, and a StatusFrame cannot have their count yet. It then

@@ -7,6 +7,7 @@ releases the flow there. The first daemon then resumes, and another job reads th
 """
 
 import concurrent.futures
+import re
 import signal
 import subprocess
 import time
@@ -48,6 +49,12 @@ def check_read(cluster, options, is_isolated: bool = False) -> str | None:
             time.sleep(0.5)
             first_daemon.send_signal(signal.SIGCONT)
             error = read.result()
+        if is_isolated:
+            print("Read in the partition:", error or "delivered")
+            if not re.match("UnavailableError.* does not respond.*coflow recover", error or ""):
+                return f"the isolated daemon answers: {error or 'the flow'}"
+            subprocess.run(["nft", "delete table ip faults"], check=True)
+            error = cluster.check_flow(RECEIVER, spec, payload)
     finally:
         first_daemon.kill()
     print("Read:", error or "delivered")
