@@ -6,7 +6,6 @@ namespace coflow {
 namespace {
 
 constexpr Duration kWatermarkSaveInterval = 5s;
-constexpr size_t kMaxReplicaRecordCount = 2;
 
 Group GetFactGroup(HostId owner, const FactId& id) {
   return MakeGroup(id.key ^ ComputeFingerprint(owner, 0),
@@ -78,10 +77,16 @@ bool FactTable::HasFacts(CoflowKey key, FactKind kind) const {
 
 void FactTable::Restore(GroupKind kind, const ReplicaRecord& record) {
   if (record.number < record_.number) return;
+  ReplaceRecord(kind, log_.GetStore().GetReplaySequence());
   record_ = record;
   watermark_ = record.watermark;
-  record_count_ = kind == record_kind_ ? record_count_ + 1 : 1;
+}
+
+void FactTable::ReplaceRecord(GroupKind kind, LogSequence sequence) {
+  if (kind == record_kind_ && record_sequence_ != 0)
+    log_.GetStore().MarkReplaced(MakeGroup(record_.owner, kind), record_sequence_);
   record_kind_ = kind;
+  record_sequence_ = sequence;
 }
 
 void FactTable::Restore(GroupKind kind, const legacy::ReplicaRecord& record) {
@@ -214,17 +219,11 @@ void FactTable::StoreConflict() {
   AppendReplicaRecord();
 }
 
-// The records alternate between two groups, so that the last one is never dropped.
+// Earlier releases have alternated between two groups, so the last record can be in either.
 void FactTable::AppendReplicaRecord() {
-  const GroupKind previous_kind = record_kind_;
-  if (++record_count_ > kMaxReplicaRecordCount) {
-    record_kind_ =
-        record_kind_ == GroupKind::kReplica ? GroupKind::kAlternateReplica : GroupKind::kReplica;
-    record_count_ = 1;
-  }
   ++record_.number;
   log_.AppendRecord(MakeGroup(record_.owner, record_kind_), record_);
-  if (record_kind_ != previous_kind) log_.GetStore().Drop(MakeGroup(record_.owner, previous_kind));
+  ReplaceRecord(record_kind_, log_.GetStore().GetAppendedSequence());
 }
 
 }  // namespace coflow

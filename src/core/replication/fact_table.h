@@ -94,6 +94,8 @@ class FactTable {
   bool EraseFromMemory(const FactId& id);
   void ReplaceEntry(const FactId& id, Entry& entry, Entry replacement);
   void AppendReplicaRecord();
+  // The ReplicaRecord at `sequence`, in the group of `kind`, is now the last.
+  void ReplaceRecord(GroupKind kind, LogSequence sequence);
   void SaveWatermark();
 
   NodeServices& services_;
@@ -104,7 +106,7 @@ class FactTable {
   uint64_t fact_epoch_ = 0;
   ReplicaRecord record_;  // The last one in the log.
   GroupKind record_kind_ = GroupKind::kReplica;
-  size_t record_count_ = 0;  // In the group of that kind.
+  LogSequence record_sequence_ = 0;  // Of the last record, in the group of that kind.
   Timer watermark_timer_;
 };
 
