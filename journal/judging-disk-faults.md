@@ -83,9 +83,9 @@ If those restores are undeclared and at block level, all but 76367066 and 761570
 | `durability` 200718 | An owner resumed a superseded history and confirmed a release there. It then found the recovered history, and discarded its table | It stops with a conflict. [K1003](bug-1003-superseded-history-undoes-release.md) remains while the recovered history is out of reach |
 | `durability` 201775 and 204021 | The gauges were 0 for two seconds although two witnesses had other directories | Those count as lagging |
 | 21 of about 7,500 `standard` seeds from 200001 | A rate limit that was learned from the losses of a fault outlived it, and small coflows missed 1.5 s after the heal | Only the losses of peers that are being heard count |
-| `durability` 201143 | A holder erased the copy of a failed `Send`, which had become the last one | Open: [K1060](bug-1060-copy-of-failed-send-is-erased.md) |
-| `durability` 200199 | A restored replica of an omitted owner kept `lagging_witnesses` at 1 | Open: [K1061](bug-1061-backup-of-omitted-owner-lags.md) |
-| `membership` 302046 | A host was lost in the millisecond after its addition, and needed `recover` at its return | Open: [K1062](bug-1062-host-lost-at-its-first-start.md) |
+| `durability` 201143 | A holder erased the copy of a failed `Send`, which had become the last one | See [K1060](bug-1060-copy-of-failed-send-is-erased.md) |
+| `durability` 200199 | A restored replica of an omitted owner kept `lagging_witnesses` at 1 | See [K1061](bug-1061-backup-of-omitted-owner-lags.md) |
+| `membership` 302046 | A host was lost in the millisecond after its addition, and needed `recover` at its return | See [K1062](bug-1062-host-lost-at-its-first-start.md) |
 
 ## Where the new checker was wrong
 
@@ -100,9 +100,9 @@ If those restores are undeclared and at block level, all but 76367066 and 761570
 | `membership` 200656, 201145, 300174 and 304071 | It expected an added host to drain while it still waited for `init`, which refuses while most of its nearest hosts are down | A host that waits for `init` during a fault need not drain |
 | `durability` 101238 | All three disks were emptied within 25 ms, and the receiver had started a new history in between | It follows each history, not each owner |
 
-One report is probably the checker's too, and is not fixed. In `many-disks` 304093 on the core of commit 3102ee38, a recovered receiver returns to a backup of its superseded
-history, and 10 ms later a read with `allow_unknown_status` gets no flows. Failed reads share a snapshot for 100 ms, so the checker saw the backup's sealed manifest, which the
-daemon must discard. That follows from the log; the seed takes another course on later commits.
+One more report was the checker's. In `many-disks` 304093 on the core of commit 3102ee38, a recovered receiver returns to a backup of its superseded
+history, and 10 ms later a read with `allow_unknown_status` gets no flows. Failed reads shared a snapshot for 100 ms, so the checker saw the backup's sealed manifest, which the
+daemon must discard. Each now has its own; see [K1063](bug-1063-many-disks-seeds-lose-flows.md).
 
 For the handed-over copies, two wrong guesses came first: to ask the running store for its groups, and to take a second snapshot half a round trip after
 the fault. Each fixed one seed, but small copies share a group, which stays until its last copy goes.

@@ -218,14 +218,18 @@ class Checker {
     const std::span<const TraceFlow> flows = trace_.GetFlows(read.coflow);
     bool is_expected = false;
     for (FlowId id = 0; !read.status && id < flows.size(); ++id) {
-      if (read.flow_id.value_or(id) != id || flows[id].receiver != read.host ||
-          std::ranges::binary_search(read.released_flow_ids, id)) {
+      if (read.flow_id.value_or(id) != id || flows[id].receiver != read.host) continue;
+      const ReadFailureCause cause = FindFailureCause(read, id);
+      if (std::ranges::binary_search(read.released_flow_ids, id)) {
+        is_expected |= cause == ReadFailureCause::kLostHistory;
         continue;
       }
-      const ReadFailureCause cause = FindFailureCause(read, id);
       is_expected |= cause != ReadFailureCause::kNone;
-      if (cause != ReadFailureCause::kErased) continue;
-      return AddViolation("P1/erased-data", read.coflow,
+      if (cause < ReadFailureCause::kErased) continue;
+      // A daemon that was rolled back, or told of a miss, acts exactly as after an ordinary crash.
+      const bool lacked_evidence =
+          cause == ReadFailureCause::kErasedAfterRollback || HasObserved(read.coflow, kSawMissed);
+      return AddViolation(lacked_evidence ? "P1/lost-data" : "P1/erased-data", read.coflow,
                           fmt::format("acknowledged, but a daemon erased the last copy of flow {} "
                                       "of host {} by {:.6f} s",
                                       id, read.host, ToSeconds(read.time)),

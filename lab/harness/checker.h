@@ -9,10 +9,12 @@ namespace coflow {
 
 // Why a read of an acknowledged flow has failed, according to the contents of the disks.
 enum class ReadFailureCause : uint8_t {
-  kNone,         // The read had to succeed.
-  kDestroyed,    // Faults have destroyed every copy.
-  kLostHistory,  // The receiver or the lead has had to start a new history without its record.
-  kErased,       // A daemon has erased the last copy.
+  kNone,          // The read had to succeed.
+  kDestroyed,     // Faults have destroyed every copy.
+  kDeclaredLost,  // Only hosts in the receiver's removed_host_ids have a copy.
+  kLostHistory,   // The receiver or the lead has had to start a new history without its record.
+  kErased,        // A daemon has erased the last copy.
+  kErasedAfterRollback,  // The same, and an undeclared rollback had changed that daemon's disk.
 };
 
 struct CheckOptions {

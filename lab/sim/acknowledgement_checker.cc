@@ -116,15 +116,9 @@ void AcknowledgementChecker::CheckReadReply(Coflow& coflow, const Coflow& before
        error.code == ErrorCode::kInvalidArgument)) {
     return;
   }
-  // A cluster file that declares a member removed asserts that its copies are gone.
-  if (error.code == ErrorCode::kDataLoss &&
-      std::ranges::any_of(
-          cluster_.GetHost(coflow.receiver).GetMembership().removed_hosts,
-          [this](HostId host) { return cluster_.GetOptions().node.membership->Contains(host); })) {
-    return;
-  }
   disks_.RecordFailedRead();
-  failed_reads_.push_back({coflow, cluster_.GetTime(), error, options.allows_unknown_status});
+  failed_reads_.push_back({coflow, cluster_.GetTime(), error, options.allows_unknown_status,
+                           cluster_.GetHost(coflow.receiver).GetMembership().removed_hosts});
 }
 
 void AcknowledgementChecker::CheckFailedRead(const FailedCoflowRead& read) {
@@ -138,12 +132,15 @@ void AcknowledgementChecker::CheckFailedRead(const FailedCoflowRead& read) {
                                     .coflow_start_time = coflow.start_time,
                                     .time = read.time,
                                     .error = read.error.code,
-                                    .allows_unknown_status = read.allows_unknown_status}));
+                                    .allows_unknown_status = read.allows_unknown_status,
+                                    .removed_hosts = read.removed_hosts}));
   }
-  const char* check = read.error.code == ErrorCode::kNotFound      ? "P1/false-release"
-                      : causes.contains(ReadFailureCause::kErased) ? "P1/erased-data"
-                                                                   : nullptr;
+  const char* check = read.error.code == ErrorCode::kNotFound         ? "P1/false-release"
+                      : *causes.rbegin() >= ReadFailureCause::kErased ? "P1/erased-data"
+                                                                      : nullptr;
   if (check == nullptr && (causes.contains(ReadFailureCause::kLostHistory) ||
+                           (causes.contains(ReadFailureCause::kDeclaredLost) &&
+                            read.error.code == ErrorCode::kDataLoss) ||
                            (causes.contains(ReadFailureCause::kDestroyed) && may_destroy_flows_))) {
     ++expected_error_count_;
     return;

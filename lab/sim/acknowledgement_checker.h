@@ -59,6 +59,7 @@ class AcknowledgementChecker {
     Time time;
     Error error;
     bool allows_unknown_status = false;
+    std::set<HostId> removed_hosts;  // In the receiver's cluster file at that time.
   };
 
   void Submit(Coflow& coflow, HostId host, std::string_view name, ClientRequest request,

@@ -134,15 +134,17 @@ class SeedRun final : private EventSink {
                                            std::optional<uint64_t> checksum) {
       const TraceCoflow& coflow = checked_trace_.coflows[read.coflow];
       if (coflow.is_recomputable) return ReadFailureCause::kNone;
-      return disks_.FindCause({.key = keys_.at(read.coflow),
-                               .lead = coflow.lead,
-                               .receiver = read.host,
-                               .flow_id = flow_id,
-                               .checksum = checksum,
-                               .coflow_start_time = Time(coflow.start),
-                               .time = Time(read.time),
-                               .error = read.error,
-                               .allows_unknown_status = read.allows_unknown_status});
+      return disks_.FindCause(
+          {.key = keys_.at(read.coflow),
+           .lead = coflow.lead,
+           .receiver = read.host,
+           .flow_id = flow_id,
+           .checksum = checksum,
+           .coflow_start_time = Time(coflow.start),
+           .time = Time(read.time),
+           .error = read.error,
+           .allows_unknown_status = read.allows_unknown_status,
+           .is_released = std::ranges::binary_search(read.released_flow_ids, flow_id)});
     };
     // The recovery coflows check progress, so an overloaded scenario is not a violation.
     return {.min_complete_share = 0,
@@ -154,7 +156,8 @@ class SeedRun final : private EventSink {
             .may_destroy_flows = HasManyDiskFaults()};
   }
 
-  // These are the effects of a lost commit. No bytes may be wrong or erased even then.
+  // These are the effects of a lost commit. No bytes may be wrong even then, nor erased by a daemon
+  // with evidence of the faults.
   void RemoveViolationsBeyondFaultModel(SeedReport& report) {
     static const std::set<std::string_view> kExemptChecks{
         "P1/lost-data",    "P1/false-release", "P1/incomplete", "P1/read-after-release",

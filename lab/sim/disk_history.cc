@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Failed reads share a checkpoint for this long.
+// A failed read is judged by its own checkpoint, and by one of the earlier ones in each interval.
 constexpr Duration kCheckpointInterval = 100ms;
 // A receiver has this long to find a destroyed flow that a restored disk has brought back.
 constexpr Duration kRediscoveryTime = 5s;
@@ -31,8 +31,8 @@ DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
   Checkpoint& checkpoint = checkpoints_.emplace_back(Checkpoint{cluster_.GetTime()});
   for (size_t index = 0; index < cluster_.GetOptions().host_count; ++index) {
     const auto host = static_cast<HostId>(index);
-    checkpoint.disks.push_back(
-        {host, cluster_.GetHost(host).GetFileSystem().TakeSnapshot(), handed_over_copies_[host]});
+    checkpoint.disks.push_back({host, cluster_.GetHost(host).GetFileSystem().TakeSnapshot(),
+                                handed_over_copies_[host], rolled_back_hosts_.contains(host)});
   }
   return checkpoint;
 }
@@ -41,6 +41,8 @@ void DiskHistory::HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot 
                                         bool is_undeclared_rollback) {
   replaced_disks_.insert(host);
   handed_over_copies_.erase(host);
+  rolled_back_hosts_.erase(host);
+  if (is_undeclared_rollback) rolled_back_hosts_.insert(host);
   Checkpoint& checkpoint = AddCheckpoint();
   checkpoint.damaged_disk = Disk{host, std::move(old_disk)};
   checkpoint.is_undeclared_rollback = is_undeclared_rollback;
@@ -66,13 +68,20 @@ void DiskHistory::FinishRecovery(size_t index, bool has_kept_facts) {
 
 void DiskHistory::RecordFailedRead() {
   if (!HasDiskFault() && recoveries_.empty()) return;
-  if (checkpoints_.empty() || checkpoints_.back().time + kCheckpointInterval < cluster_.GetTime())
-    AddCheckpoint();
+  const Time now = cluster_.GetTime();
+  if (!checkpoints_.empty() && checkpoints_.back().time == now) return;
+  AddCheckpoint().is_redundant = now < next_checkpoint_time_;
+  if (now >= next_checkpoint_time_) next_checkpoint_time_ = now + kCheckpointInterval;
 }
 
-std::span<DiskHistory::Checkpoint> DiskHistory::ListCheckpoints(Time start_time, Time end_time) {
-  return {std::ranges::lower_bound(checkpoints_, start_time, {}, &Checkpoint::time),
-          std::ranges::upper_bound(checkpoints_, end_time, {}, &Checkpoint::time)};
+DiskHistory::Checkpoints DiskHistory::ListCheckpoints(Time start_time, Time end_time) {
+  Checkpoints checkpoints;
+  for (Checkpoint& checkpoint : checkpoints_) {
+    if (start_time <= checkpoint.time &&
+        (checkpoint.time == end_time || (checkpoint.time < end_time && !checkpoint.is_redundant)))
+      checkpoints.emplace_back(checkpoint);
+  }
+  return checkpoints;
 }
 
 DiskHistory::Presence DiskHistory::FindOnDisks(Checkpoint& checkpoint,
@@ -90,7 +99,7 @@ DiskHistory::Presence DiskHistory::FindOnDisks(Checkpoint& checkpoint,
 
 // Returns nothing if a disk has the flow's bytes.
 std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRead& read) {
-  const std::span<Checkpoint> checkpoints = ListCheckpoints(read.coflow_start_time, read.time);
+  const Checkpoints checkpoints = ListCheckpoints(read.coflow_start_time, read.time);
   std::set<CopyId> attempts;
   const auto add_attempts = [&](Disk& disk) {
     const std::set<CopyId>& flows = disk.GetContents().flows;
@@ -104,10 +113,12 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
     if (checkpoint.damaged_disk) add_attempts(*checkpoint.damaged_disk);
   }
   bool is_stored = checkpoints.empty();
+  bool is_on_listed_host = is_stored;
+  bool are_erasers_rolled_back = !attempts.empty();
   for (const CopyId& attempt : attempts) {
     const auto has_attempt = [&](const DiskContents& disk) { return disk.flows.contains(attempt); };
     Time destroyed_until;  // The last time at which a fault explains its absence.
-    bool is_present = false;
+    Checkpoint* last_presence = nullptr;
     for (Checkpoint& checkpoint : checkpoints) {
       const Presence presence = FindOnDisks(checkpoint, has_attempt);
       // A repeated Send writes a copy on which nothing relies until the receiver has stored it.
@@ -119,17 +130,27 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
       } else if (!presence.is_after_fault && presence.is_before_fault) {
         destroyed_until = kNever;
       }
-      is_present = presence.is_after_fault;
+      if (presence.is_after_fault) last_presence = &checkpoint;
     }
     if (read.time < destroyed_until) return ReadFailureCause::kDestroyed;
+    are_erasers_rolled_back &= last_presence != nullptr;
+    if (last_presence == nullptr) continue;
+    const bool is_present = last_presence == &checkpoints.back().get();
     is_stored |= is_present;
+    for (Disk& disk : last_presence->disks) {
+      if (!has_attempt(disk.GetContents())) continue;
+      is_on_listed_host |= is_present && !read.removed_hosts.contains(disk.host);
+      are_erasers_rolled_back &= disk.is_rolled_back;
+    }
   }
-  if (is_stored) return std::nullopt;
+  if (is_on_listed_host) return std::nullopt;
+  if (is_stored) return ReadFailureCause::kDeclaredLost;
   for (const CopyId& attempt : attempts) LogHolders(attempt, checkpoints);
-  return ReadFailureCause::kErased;
+  return are_erasers_rolled_back ? ReadFailureCause::kErasedAfterRollback
+                                 : ReadFailureCause::kErased;
 }
 
-void DiskHistory::LogHolders(const CopyId& attempt, std::span<Checkpoint> checkpoints) const {
+void DiskHistory::LogHolders(const CopyId& attempt, const Checkpoints& checkpoints) const {
   if (!log_) return;
   std::string text = fmt::format("hosts with flow {} of key {:x}:", attempt.flow_id, attempt.key);
   for (Checkpoint& checkpoint : checkpoints) {
@@ -175,16 +196,23 @@ bool DiskHistory::HasLostHistory(HostId host, const FailedFlowRead& read) {
 
 ReadFailureCause DiskHistory::FindCause(const FailedFlowRead& read) {
   const std::optional<ReadFailureCause> loss = FindLossOfBytes(read);
-  if (loss == ReadFailureCause::kErased) return *loss;
+  // A recovered receiver cannot tell a flow whose release it has lost from a lost flow.
+  if (read.is_released) {
+    const bool is_unknown =
+        loss && read.error == ErrorCode::kOutcomeUnknown && HasLostHistory(read.receiver, read);
+    return is_unknown ? ReadFailureCause::kLostHistory : ReadFailureCause::kNone;
+  }
+  if (loss >= ReadFailureCause::kErased) return *loss;
   if (read.error == ErrorCode::kUnavailable && AwaitsRecovery(read.receiver, read.time))
     return ReadFailureCause::kLostHistory;
   if (HasLostHistory(read.receiver, read)) {
     // The receiver must not call lost what its manifest names, and must return it with
     // allow_unknown_status.
-    const std::span<Checkpoint> checkpoints = ListCheckpoints(Time(), read.time);
+    const Checkpoints checkpoints = ListCheckpoints(Time(), read.time);
     if (loss || (!read.allows_unknown_status && read.error != ErrorCode::kDataLoss) ||
         (!checkpoints.empty() &&
-         !checkpoints.back().disks[read.receiver].GetContents().sealed_keys.contains(read.key)))
+         !checkpoints.back().get().disks[read.receiver].GetContents().sealed_keys.contains(
+             read.key)))
       return ReadFailureCause::kLostHistory;
   }
   const bool lacks_status = read.error == ErrorCode::kOutcomeUnknown && !read.allows_unknown_status;

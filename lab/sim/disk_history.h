@@ -20,6 +20,9 @@ class DiskHistory final : private DiskObserver {
     Time time;  // At which RecordFailedRead was called.
     std::optional<ErrorCode> error;
     bool allows_unknown_status = false;
+    bool is_released = false;  // By its id, before a read of all flows.
+    // The receiver's cluster file asserts that the disks of these hosts are gone.
+    std::set<HostId> removed_hosts;
   };
 
   // `log` gets the disks that had a flow, when FindCause finds it erased.
@@ -48,6 +51,7 @@ class DiskHistory final : private DiskObserver {
     MemoryFileSystem::Snapshot snapshot;
     // These copies are as good as erased, although the disk may keep them for long.
     std::vector<CopyId> handed_over_copies;
+    bool is_rolled_back = false;           // Its last replacement was an undeclared rollback.
     std::optional<DiskContents> contents;  // Read on demand.
 
     const DiskContents& GetContents();
@@ -57,6 +61,7 @@ class DiskHistory final : private DiskObserver {
     std::vector<Disk> disks;           // By host, after the fault if there is one.
     std::optional<Disk> damaged_disk;  // The disk that the fault has changed, as it was before.
     bool is_undeclared_rollback = false;
+    bool is_redundant = false;  // It serves only the reads that have failed at its time.
   };
   struct Recovery {
     HostId host = 0;
@@ -81,17 +86,20 @@ class DiskHistory final : private DiskObserver {
     return cluster_.GetHost(host).HasDrained();
   }
   Checkpoint& AddCheckpoint();
-  [[nodiscard]] std::span<Checkpoint> ListCheckpoints(Time start_time, Time end_time);
+  using Checkpoints = std::vector<std::reference_wrapper<Checkpoint>>;
+  [[nodiscard]] Checkpoints ListCheckpoints(Time start_time, Time end_time);
   static Presence FindOnDisks(Checkpoint& checkpoint, const DiskPredicate& predicate);
   [[nodiscard]] std::optional<ReadFailureCause> FindLossOfBytes(const FailedFlowRead& read);
-  void LogHolders(const CopyId& attempt, std::span<Checkpoint> checkpoints) const;
+  void LogHolders(const CopyId& attempt, const Checkpoints& checkpoints) const;
   [[nodiscard]] bool AwaitsRecovery(HostId host, Time time) const;
   [[nodiscard]] bool HasLostHistory(HostId host, const FailedFlowRead& read);
 
   SimulatedCluster& cluster_;
   std::function<void(std::string_view)> log_;
   std::vector<Checkpoint> checkpoints_;
+  Time next_checkpoint_time_;  // An earlier one for a failed read is redundant.
   std::vector<Recovery> recoveries_;
+  std::set<HostId> rolled_back_hosts_;                        // See Disk::is_rolled_back.
   std::map<HostId, std::vector<CopyId>> handed_over_copies_;  // Since the disk was replaced.
   std::multiset<HostId> replaced_disks_;                      // Once for each fault.
 };

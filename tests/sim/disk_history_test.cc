@@ -24,18 +24,21 @@ class DiskHistoryTest : public ScenarioTest {
   }
 
   ReadFailureCause FailRead(ErrorCode error, bool allows_unknown_status = false) {
-    cluster->RunFor(10s);
+    cluster->RunFor(read_delay_);
     disks_->RecordFailedRead();
-    return disks_->FindCause({.key = ComputeKey(coflow_.spec),
-                              .time = cluster->GetTime(),
-                              .error = error,
-                              .allows_unknown_status = allows_unknown_status});
+    read_.key = ComputeKey(coflow_.spec);
+    read_.time = cluster->GetTime();
+    read_.error = error;
+    read_.allows_unknown_status = allows_unknown_status;
+    return disks_->FindCause(read_);
   }
   bool IsBeyondFaultModel() { return disks_->IsBeyondFaultModel(ComputeKey(coflow_.spec)); }
 
   std::optional<DiskHistory> disks_;
   std::vector<MemoryFileSystem::Snapshot> backups_;
   Coflow coflow_;
+  DiskHistory::FailedFlowRead read_;
+  Duration read_delay_ = 10s;
 };
 
 TEST_F(DiskHistoryTest, ReadMayFailOnlyWhileFaultsHaveDestroyedEveryCopy) {
@@ -104,6 +107,52 @@ TEST_F(DiskHistoryTest, OnlyAnUndeclaredRollbackKeepsTheDirectoryId) {
     host.RestoreDisk(backups_[id++], kind);
     ASSERT_TRUE(host.Start());
     EXPECT_EQ(host.GetDirectoryId() == directory_id, kind == kUndeclaredBlocks) << GetName(kind);
+  }
+}
+
+TEST_F(DiskHistoryTest, EachFailedReadIsJudgedByTheDisksAtItsOwnTime) {
+  const auto holder_disk = GetHost(1).GetFileSystem().TakeSnapshot();
+  GetHost(0).WipeDisk();
+  EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kNone);
+  GetHost(1).GetFileSystem().Restore(backups_[1]);
+  read_delay_ = 1ms;
+  EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kErased);
+  GetHost(1).GetFileSystem().Restore(holder_disk);
+  EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kNone);
+}
+
+TEST_F(DiskHistoryTest,
+       ReleasedFlowExplainsAnErrorOnlyIfItIsAbsentAndARecoveryCanHaveLostTheRelease) {
+  read_.is_released = true;
+  const auto receiver_disk = GetHost(0).GetFileSystem().TakeSnapshot();
+  GetHost(0).WipeDisk();
+  GetHost(1).WipeDisk();
+  EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kNone);
+  disks_->StartRecovery(0, cluster->GetTime());
+  EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kLostHistory);
+  EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kNone);
+  GetHost(0).RestoreDisk(receiver_disk, RestoreKind::kFiles);
+  EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kNone);
+}
+
+TEST_F(DiskHistoryTest, FlowIsDeclaredLostOnlyIfEveryCopyIsOnARemovedHost) {
+  read_.removed_hosts = {1};
+  GetHost(2).WipeDisk();
+  EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kNone);
+  GetHost(0).WipeDisk();
+  EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kDeclaredLost);
+  read_.removed_hosts = {2};
+  EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kNone);
+}
+
+TEST_F(DiskHistoryTest, OnlyARollbackOfTheErasingDiskCanLeaveItWithoutEvidence) {
+  const auto holder_disk = GetHost(1).GetFileSystem().TakeSnapshot();
+  GetHost(0).RestoreDisk(backups_[0], RestoreKind::kUndeclaredBlocks);
+  for (const RestoreKind kind : {RestoreKind::kUndeclaredBlocks, RestoreKind::kFiles}) {
+    GetHost(1).RestoreDisk(holder_disk, kind);
+    GetHost(1).GetFileSystem().Restore(backups_[1]);
+    EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown),
+              kind == RestoreKind::kFiles ? kErased : kErasedAfterRollback);
   }
 }
 
