@@ -1,6 +1,6 @@
 # K1060: After both disks are lost, a holder erases the copy that a failed `Send` has written again
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** seed 201143 of the `durability` campaign, as `P1/erased-data`.
@@ -11,8 +11,9 @@ Both copies that the completion promised were destroyed within the repair time, 
 
 **Cause.** From the frames: the new directory had seen no incarnation of the receiver when it wrote the copy, and accepts the first one's verdict that the coflow is unknown.
 
-**A possible fix.** Such a copy could become an orphan. That would also leave orphans after ordinary crashes around two hosts' first contact.
+**Fix.** During a directory's first incarnation, a copy that is written before any contact with its receiver has no generation, so only a release or a confirmation lets it be erased.
+A later incarnation without an entry for that receiver has never held a copy for it, and trusts its first contact as before. Otherwise ordinary crashes would leave orphans.
 
-**Remedy.** The job still has the source of a `Send` that has failed.
+**What remains.** A `Send` that is repeated after faults have destroyed every acknowledged copy [cannot be told](erasure-evidence.md#the-limit-of-the-evidence) from one for a coflow that never ran.
 
-**Tests.** Script: `status/copy_of_failed_send_is_erased`.
+**Tests.** `OrphanTest.EmptyDiskKeepsTheCopyThatItWroteBeforeItsFirstContactWithTheReceiver`. Script: `status/copy_of_failed_send_is_erased`.

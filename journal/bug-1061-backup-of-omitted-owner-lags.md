@@ -1,6 +1,6 @@
 # K1061: A restored replica of a drained host keeps `lagging_witnesses` above 0
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** seed 200199 of the `durability` campaign.
@@ -10,6 +10,7 @@ drain. That one reports a lagging witness for good.
 
 **Cause.** Its replica has unreleased flows of the drained host, and its deputy finds no quorum. It cannot tell that from a cluster file that wrongly omits a host with flows.
 
-**Remedy.** List the drained host in `removed_host_ids`, as the procedure for a removal says.
+**Fix.** A backup has no vote, so it no longer counts in `lagging_witnesses` for an omitted owner. A witness that has a vote and unreleased flows still reports that the set lacks a quorum.
+The backup still delays its host's drain until `removed_host_ids` lists the owner, since it can be the last replica of a manifest.
 
-**Tests.** Script: `status/backup_of_omitted_owner_lags`.
+**Tests.** `QuorumTest.SetOfAnOmittedHostLagsOnlyIfAWitnessWithAVoteHasItsFlows`. `ReusedIdTest` had asserted the symptom, and now expects 0. Script: `status/backup_of_omitted_owner_lags`.

@@ -72,8 +72,31 @@ So the replacement of one disk does leave a few orphans: the copies of the coflo
 - **The same directory is not enough.** In `many-disks` seeds 228 and 237, a repeated `Send` wrote a copy for an empty receiver, which then ran `coflow recover`. The id in a Pong now changes with each recovery.
   A copy that an unacknowledged `Send` writes after the recovery, or for a host that then starts its first history (seed 75120192), is still erased. Its job has got `outcome_unknown`, and has the source.
 - **"A manifest that the catch-up erases was released"** is false for a host that returns after `removed_host_ids` has listed it for `copy_retention`, since its witnesses then erase its facts. That evidence now counts only
-  for a restored directory. The price is that an undeclared rollback to before a release leaves orphans.
+  for a restored directory. The price is that an undeclared rollback to before a release leaves orphans. It is also false if the witnesses were rolled back ([K1063](bug-1063-many-disks-seeds-lose-flows.md)),
+  so it needs a later watermark of the manifest's own epoch. Deleting it altogether would turn every released flow of a nightly backup into an orphan.
 - **Mirrored copies** were at first going to count as unconfirmed, which would have left orphans after each outage of more than 4 s. The offer carries the source's evidence instead.
+
+## The limit of the evidence
+
+The design asked for two things: no orphans after ordinary crashes, and no erased bytes even after an undeclared rollback with a second disk fault. No daemon can have both, because a daemon acts only on its disk and its messages.
+In each row, the two runs give it the same of both.
+
+| The run with disk faults | The run without | What the second one requires |
+|---|---|---|
+| The receiver, its witnesses and the holder are rolled back, undeclared, to the middle of a coflow that later succeeded | They all lose power at that moment | Both copies are erased, or each power loss leaves orphans |
+| The lead's witnesses are rolled back to before a bulk coflow's success, and the lead loses its disk. The coflow resumes and misses | The lead loses its disk just before the success | The flows of a miss expire |
+| Every disk is emptied, and a job repeats its `Send`, which fails with `outcome_unknown` | On a new cluster, the lead crashes right after it has created the spec | The new copy is erased |
+
+The first two are the fault model's one exception. In the third, faults have already destroyed every acknowledged copy, the job has an error and the source, and nothing was promised for the new copy.
+The literal rule 5 erases in the second and third rows too. In the first it keeps the holder's copy, and leaves orphans after each crash.
+
+These would narrow the third row, but not close it, and were not built: to ask the lead whether it knows the spec's incarnation, which fails once the lead is gone; to keep unconfirmed copies for a day after
+`recover`, which misses a first start; and to write no copy before the receiver responds, which saves no bytes and costs a round trip.
+
+Where a host does have evidence, it keeps the bytes: its own directory or the receiver's has another id, or the receiver's log lacks a recorded position.
+
+A wrong `removed_host_ids` is alike. To a receiver that has lost a flow, a silent holder that is wrongly declared removed looks like one that is rightly declared, for which `Read` must end in `data_loss`.
+No bytes are erased, and the `Read` succeeds once the file is corrected.
 
 ## Drains
 

@@ -35,5 +35,20 @@ TEST_F(QuorumTest, HostWithAFailedDiskDrains) {
   }
 }
 
+// Host 1 is a witness of host 0, which has never had a fact. No deputy has a quorum meanwhile.
+TEST_F(QuorumTest, HostWithAFailedDiskDrainsOnlyOnceEverySetHasReplacedIt) {
+  GetHost(1).GetFileSystem().FailAfterOperations(0);
+  Launch(1, {.timeout = 900ms, .flows = {{0, 1, sender}}}, kFlowBytes);  // Causes a write.
+  cluster->GetFabric().Partition({0, 2});
+  cluster->RunFor(40s);
+  EXPECT_FALSE(DrainHost(1));
+  cluster->GetFabric().HealPartitions();
+  ASSERT_TRUE(DrainHost(1));
+  RemoveHosts({1});
+  Restart(2, /*wipe_disk=*/true);
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHistoryState(), HistoryState::kReady);
+}
+
 }  // namespace
 }  // namespace coflow

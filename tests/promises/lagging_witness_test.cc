@@ -1,5 +1,6 @@
 // The gauge lagging_witnesses returns to 0 once a fault has healed.
 #include "promises/quorum_fixture.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -37,6 +38,49 @@ TEST_F(LaggingWitnessTest, FormerWitnessThatDiscardedItsReplicaGetsANewSession) 
   cluster->RunFor(30s);
   CountLaggingWitnesses();
   EXPECT_EQ(CountLaggingWitnesses(), 0U);
+}
+
+// K1061. Two witnesses return to backups that have the flow, so no deputy has a quorum.
+TEST_F(QuorumTest, SetOfAnOmittedHostLagsOnlyIfAWitnessWithAVoteHasItsFlows) {
+  for (const bool has_drained : {true, false}) {
+    SetUp();
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(5s);
+    const Snapshots backups = TakeSnapshots({1, 2});
+    if (has_drained) {
+      ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+      ASSERT_TRUE(DrainHost(0));
+    }
+    cluster->RunFor(5s);
+    LoseHost(0);
+    cluster->OmitMembers({0});
+    RestoreFiles(backups);
+    cluster->RunFor(60s);
+    EXPECT_EQ(CountLaggingWitnesses() == 0, has_drained);
+  }
+}
+
+// K1062.
+TEST_F(QuorumTest, WitnessesOfAHostThatIsLostBeforeItsFirstWatermarkAreReplaced) {
+  Start({.host_count = 8});
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    bool has_write = false;
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+      has_write |= std::is_same_v<Message, WitnessWriteFrame>;
+    });
+    return datagram.source != 0 || !has_write;
+  });
+  cluster->RunFor(100ms);
+  LoseHost(0);
+  cluster->GetFabric().SetFilter(nullptr);
+  for (const HostId witness : {1, 2}) {
+    cluster->RunFor(40s);
+    Restart(witness, /*wipe_disk=*/true);
+  }
+  cluster->RunFor(40s);
+  StartHosts({0});
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHistoryState(), HistoryState::kReady);
 }
 
 }  // namespace

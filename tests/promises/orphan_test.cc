@@ -360,5 +360,53 @@ TEST_F(OrphanTest, BackupFromBeforeAReleaseLeavesOrphansOnlyIfItIsUndeclared) {
   }
 }
 
+// K1063. With `has_later_epoch`, the receiver has already caught up from those witnesses once.
+TEST_F(OrphanTest, RestoredReceiverKeepsFlowsWhoseManifestItsWitnessesNeverErased) {
+  for (const bool has_later_epoch : {false, true}) {
+    StartWithOptions({});
+    const Coflow coflow = StoreFlows(1, kFlowBytes);
+    cluster->RunFor(5s);
+    Snapshots disks = early_disks;
+    disks[0] = GetHost(0).GetFileSystem().TakeSnapshot();
+    LoseHost(sender);
+    if (has_later_epoch) {
+      RollBackQuorum(early_disks);
+      RestoreFiles({{0, disks[0]}});
+    } else {
+      RollBackQuorum(disks, RestoreKind::kFiles);
+    }
+    cluster->RunFor(10min);
+    ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
+  }
+}
+
+// K1063. The backup has the copy, but not the position at which the receiver reported the success.
+TEST_F(OrphanTest, RestoredHolderKeepsTheCopyOfAReceiverThatWasRolledBack) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  const Snapshots backup = TakeSnapshots({sender});
+  cluster->RunFor(20s);
+  GetHost(sender).Kill();
+  RollBackQuorum(early_disks);
+  RestoreFiles(backup);
+  for (int count = 0; count < 2; ++count) {
+    cluster->RunFor(60s);
+    ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+    Restart(sender);
+  }
+}
+
+// K1060.
+TEST_F(OrphanTest, EmptyDiskKeepsTheCopyThatItWroteBeforeItsFirstContactWithTheReceiver) {
+  Coflow coflow = StoreFlows(1, kFlowBytes);
+  for (HostId host = 0; host < sender; ++host) GetHost(host).Kill();
+  Restart(sender, /*wipe_disk=*/true);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), ErrorCode::kOutcomeUnknown);
+  Restart(sender);
+  for (HostId host = 0; host < sender; ++host) LoseHost(host);
+  StartHosts({0, 1, 2, 3, 4});
+  cluster->RunFor(60s);
+  ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -61,8 +61,8 @@ TEST_P(ReusedIdTest, IdOfAHostWithTwoWitnessesNeedsRecoveryAfterADiskWasReplaced
   DrainAndRemoveHost(0, GetParam());
   RestoreFiles(backup);
   cluster->RunFor(30s);
-  // The backup has an unreleased flow, which matters unless its receiver is declared removed.
-  EXPECT_EQ(CountLaggingWitnesses() == 0, GetParam());
+  // The backup has an unreleased flow, but no vote. The other witness knows of the release.
+  EXPECT_EQ(CountLaggingWitnesses(), 0U);
   AddHosts({0});
   ExpectUnavailableRead(released, "host 1 has another data directory");
   ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));

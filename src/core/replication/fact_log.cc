@@ -315,7 +315,9 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
     if (other.state == WitnessState::kScanning && last_merged_id >= other.scan_cursor)
       other.Open(other.needs_session);
   }
-  if (state_ == CatchUpState::kMerging) has_history_ |= link.response.watermark != FactVersion{};
+  if (state_ != CatchUpState::kMerging) return;
+  merged_watermark_ = std::max(merged_watermark_, link.response.watermark);
+  has_history_ |= merged_watermark_ != FactVersion{};
 }
 
 FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& source) const {

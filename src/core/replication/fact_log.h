@@ -46,6 +46,8 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
 
   [[nodiscard]] FactTable& GetTable() { return table_; }
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
+  // The highest watermark of the witnesses' replicas that the catch-up has merged.
+  [[nodiscard]] FactVersion GetMergedWatermark() const { return merged_watermark_; }
 
   // For a response about this host's own facts.
   void HandleFrame(HostId peer, const WitnessResponse auto& frame) {
@@ -198,6 +200,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   FactGroups deferred_erasures_;
   absl::btree_set<FactId> differing_ids_;
   std::deque<Rewrite> rewrites_;
+  FactVersion merged_watermark_;
   bool has_history_ = false;     // A merged replica had a watermark.
   bool assume_current_ = false;  // Of this incarnation's RecoverHistory.
   bool is_draining_ = false;

@@ -101,9 +101,10 @@ Duration Witness::GetIdleDelay(const Replica& replica) const {
 }
 
 // A new host with the id of a removed owner depends on the watermark, and on a quorum of the set.
-bool Witness::IsNeeded(const Replica& replica) {
+bool Witness::IsNeeded(const Replica& replica) const {
   const FactTable& table = replica.table;
-  return !table.GetFacts().empty() || table.GetWatermark() != FactVersion{};
+  return !table.GetFacts().empty() || table.GetWatermark() != FactVersion{} ||
+         IsWitness(table.GetWitnesses(), services_.options.host);
 }
 
 // The other voters have left the cluster too, or a directory has been replaced.
@@ -448,13 +449,13 @@ void Witness::ConfirmCoordinators() {
 void Witness::AddGauges(NodeMetrics& metrics) const {
   for (const auto& [owner, replica] : replicas_) {
     metrics.witness_facts += replica.table.GetFacts().size();
-    // Nobody monitors a replica without facts, and a host that cannot write is no deputy.
-    const bool is_lost = peers_.HasFailedDisk() && !ExpectsHeartbeats(replica);
-    if (!IsNeeded(replica) || replica.is_replaced || is_lost || IsAbandoned(replica)) {
+    if (!IsNeeded(replica) || replica.is_replaced || IsAbandoned(replica)) {
       metrics.witnessed_hosts += observer_.IsAwaited(owner);
       continue;
     }
     ++metrics.witnessed_hosts;
+    // A backup has no vote, and the witnesses that have one report on an omitted owner's set.
+    if (HasBackup(replica) && !services_.options.membership->Contains(owner)) continue;
     if (replica.deputy && replica.coordinator == services_.options.host) {
       metrics.lagging_witnesses += replica.deputy->GetWitnessGroup().CountLaggingWitnesses();
     } else {

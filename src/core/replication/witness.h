@@ -112,11 +112,11 @@ class Witness {
     return IsBackup(replica.table.GetWitnesses(), services_.options.host,
                     replica.table.GetDirectoryId());
   }
-  // Whether the owner's facts or its watermark depend on this replica.
-  [[nodiscard]] static bool IsNeeded(const Replica& replica);
+  // Whether the owner's facts, its watermark or its quorum depend on this replica.
+  [[nodiscard]] bool IsNeeded(const Replica& replica) const;
   // Whether the owner has left without flows, and its deputy finds no quorum. No gauge counts that.
   [[nodiscard]] bool IsAbandoned(const Replica& replica) const;
-  [[nodiscard]] static bool ExpectsHeartbeats(const Replica& replica) {
+  [[nodiscard]] bool ExpectsHeartbeats(const Replica& replica) const {
     return IsNeeded(replica) && NeedsHeartbeats(replica.table, replica.table.GetWitnesses());
   }
   // See WitnessStateFrame::may_erase_facts.

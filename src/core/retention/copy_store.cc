@@ -139,7 +139,7 @@ void CopyStore::RestoreBatch(const CopyBatchRecord& record, Group group,
 }
 
 void CopyStore::AddBatch(CoflowKey key, CopyBatchRecord record, PayloadRef payload) {
-  record.generation = continuity_.GetGeneration(record.receiver);
+  record.generation = continuity_.GetGenerationOfNewCopy(record.receiver);
   Store& store = log_.GetStore();
   const Group group = CreateGroup();
   payload = log_.AppendRecord(group, record, std::move(payload));
@@ -175,7 +175,7 @@ void CopyStore::AddCopy(CoflowKey key, CopyRecord record, Group group, PayloadRe
     if (!payload) store.Drop(group);
     return;
   }
-  record.generation = is_current ? continuity_.GetGeneration(record.receiver) : 0;
+  record.generation = is_current ? continuity_.GetGenerationOfNewCopy(record.receiver) : 0;
   payload = log_.AppendRecord(group, record, std::move(payload));
   InsertCopy(key, record,
              {record.attempt.size, std::move(payload), group.key, store.GetAppendedSequence()});

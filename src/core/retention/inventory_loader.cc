@@ -23,7 +23,7 @@ void InventoryLoader::FinishReplay() {
         inventory_.facts_.GetTable().GetCurrentValue({key, FactKind::kReceiver, 0});
     const auto fact =
         change.value ? DecodeValue<ReceiverFact>(change.value->GetResidentBytes()) : std::nullopt;
-    if (fact && fact->is_sealed) origin.manifest_history = GetHistoryId(change.version.epoch);
+    if (fact && fact->is_sealed) origin.manifest_version = change.version;
   }
   for (const CoflowKey key : std::exchange(unsynced_keys_, {})) {
     inventory_.log_.GetStore().Drop(MakeGroup(key, GroupKind::kInbound));
@@ -109,15 +109,20 @@ void InventoryLoader::LoadSlice() {
 bool InventoryLoader::MayHaveLostManifest(CoflowKey key, bool has_fact) const {
   const auto origin = origins_.find(key);
   if (origin == origins_.end()) return false;
-  const auto& [first_sequence, manifest_history] = origin->second;
+  const auto& [first_sequence, version] = origin->second;
   const bool is_inherited = inventory_.incarnations_.IsInherited(first_sequence);
   // Only a directory that was never restored shows that there has been no manifest.
-  if (!manifest_history) return is_inherited;
-  if (*manifest_history != inventory_.facts_.GetWitnessGroup().GetWitnessSet().GetHistory())
+  if (!version) return is_inherited;
+  FactLog& facts = inventory_.facts_;
+  if (GetHistoryId(version->epoch) != facts.GetWitnessGroup().GetWitnessSet().GetHistory())
     return true;
   // The witnesses of a removed host erase its manifests, and so does a release. But the release
   // would be in this log, unless the directory is from before it.
-  return !is_inherited && !has_fact;
+  if (!is_inherited) return !has_fact;
+  // The writer of the manifest must have gone on to end it. Witnesses that were rolled back lack it
+  // too, and so does any later epoch that has caught up from those.
+  const FactVersion watermark = facts.GetMergedWatermark();
+  return watermark.epoch != version->epoch || watermark < *version;
 }
 
 void InventoryLoader::SuspendHolding(Holding& holding) {

@@ -42,7 +42,7 @@ class InventoryLoader {
   // What the log had of a holding before the catch-up.
   struct Origin {
     LogSequence first_sequence = 0;
-    std::optional<HistoryId> manifest_history;  // Of its sealed manifest.
+    std::optional<FactVersion> manifest_version;  // Of its sealed manifest.
   };
 
   [[nodiscard]] bool MayHaveLostManifest(CoflowKey key, bool has_fact) const;

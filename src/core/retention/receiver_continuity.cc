@@ -10,6 +10,17 @@ void ReceiverContinuity::RestoreRecord(HostId receiver, const ContinuityRecord& 
   entry = {record, store.GetReplaySequence()};
 }
 
+void ReceiverContinuity::FinishReplay(const IncarnationLog& incarnations) {
+  is_directory_new_ = incarnations.IsDirectoryNew();
+  for (auto& [receiver, entry] : entries_)
+    entry.is_from_backup = incarnations.IsInherited(entry.record_sequence);
+}
+
+uint32_t ReceiverContinuity::GetGenerationOfNewCopy(HostId receiver) {
+  const Entry& entry = UpdateEntry(receiver);
+  return is_directory_new_ && !entry.IsBound() ? 0 : entry.record.generation;
+}
+
 void ReceiverContinuity::HandleIncarnation(HostId peer) {
   if (entries_.contains(peer)) UpdateEntry(peer);
 }
@@ -25,10 +36,12 @@ ReceiverContinuity::Entry& ReceiverContinuity::UpdateEntry(HostId receiver) {
   const bool is_same_incarnation = std::exchange(record.boot_id, boot_id) == boot_id;
   const bool has_same_id =
       std::exchange(record.state.continuity_id, continuity_id) == continuity_id;
-  const bool is_continuous = has_same_id && (continuity_id != 0 || is_same_incarnation);
-  if (is_new || (was_bound && !is_continuous)) {
+  const bool is_from_backup = std::exchange(entry.is_from_backup, false);
+  const bool is_continuous =
+      has_same_id && (is_same_incarnation || (continuity_id != 0 && !is_from_backup));
+  if (is_new || ((was_bound || is_from_backup) && !is_continuous)) {
     StartGeneration(receiver, entry);
-  } else if (!was_bound) {
+  } else if (!was_bound || is_from_backup) {
     LogEntry(receiver, entry);
     // The copies that were written before the first contact can be acknowledged from now on.
     log_.GetStore().RequestSync();
@@ -86,12 +99,14 @@ void ReceiverContinuity::HandleResponse(HostId receiver, const ObsoleteCopiesFra
 
 std::optional<ReceiverState> ReceiverContinuity::ExportState(HostId receiver) {
   const Entry& entry = UpdateEntry(receiver);
-  if (entry.IsBound() && entry.record.state.continuity_id == 0) return std::nullopt;
+  if (entry.is_from_backup || (entry.IsBound() && entry.record.state.continuity_id == 0))
+    return std::nullopt;
   return entry.record.state;
 }
 
 bool ReceiverContinuity::ImportState(HostId receiver, const ReceiverState& state) {
   Entry& entry = UpdateEntry(receiver);
+  if (entry.is_from_backup) return false;
   if (state.continuity_id == 0) return true;
   if (!entry.IsBound()) {
     entry.record.state.continuity_id = state.continuity_id;

@@ -4,12 +4,16 @@
 // That needs the same directory without a `coflow recover`, and a log that includes each position
 // at which the receiver has reported a success; see IncarnationLog. Any other change starts a new
 // *generation*. Each copy records the generation in which it was written.
+//
+// The holder's own disk can have lost a position or a receiver's id. So a restored entry counts
+// only for the incarnation that it names, and a new directory does not guess what it once knew.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include "core/peer/peers.h"
 #include "core/replication/log_writer.h"
+#include "core/retention/incarnation_log.h"
 #include "wire/stored_frames.h"
 
 namespace coflow {
@@ -20,10 +24,14 @@ class ReceiverContinuity {
       : services_(services), peers_(peers), log_(log) {}
 
   void RestoreRecord(HostId receiver, const ContinuityRecord& record);
+  // `incarnations` is this host's own.
+  void FinishReplay(const IncarnationLog& incarnations);
   void HandleIncarnation(HostId peer);
 
   // Never 0.
   uint32_t GetGeneration(HostId receiver) { return UpdateEntry(receiver).record.generation; }
+  // For a copy that is written now. It is 0 if the copy needs a confirmation.
+  uint32_t GetGenerationOfNewCopy(HostId receiver);
   void EndGeneration(HostId receiver) { StartGeneration(receiver, UpdateEntry(receiver)); }
   // The current incarnation of `receiver` has synced its log up to `sequence`, unless that is 0.
   void AddPosition(HostId receiver, LogSequence sequence);
@@ -52,6 +60,7 @@ class ReceiverContinuity {
     ContinuityRecord record;
     LogSequence record_sequence = 0;
     bool has_unlogged_position = false;
+    bool is_from_backup = false;       // Until the next contact with the receiver.
     Time next_log_time = Time::min();  // See LogDuePositions.
     Time import_time = Time::min();
   };
@@ -68,6 +77,7 @@ class ReceiverContinuity {
   const Peers& peers_;
   LogWriter& log_;
   absl::btree_map<HostId, Entry> entries_;
+  bool is_directory_new_ = false;
 };
 
 }  // namespace coflow

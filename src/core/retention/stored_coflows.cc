@@ -159,6 +159,7 @@ void StoredCoflows::ReplayLog() {
   copies_.FinishReplay();
   for (const CopyId& id : copies_.ListMissingBlobs()) scrubber_.MarkUnreadable(id);
   loader_.FinishReplay();
+  copies_.GetContinuity().FinishReplay(inventory_.GetIncarnations());
   peers_.SetContinuityId(inventory_.GetIncarnations().GetContinuityId());
   orphans_.FinishReplay();
   migration_.FinishReplay();
