@@ -13,6 +13,8 @@ constexpr std::string_view GetName(OrphanCause cause) {
       return "unknown_to_receiver";
     case OrphanCause::kReceiverRemoved:
       return "receiver_removed";
+    case OrphanCause::kPruned:
+      return "pruned";
     case OrphanCause::kNoManifest:
       break;
   }

@@ -252,6 +252,7 @@ enum class OrphanCause : uint8_t {
   kUnknownToReceiver,  // A second copy, of which its receiver may have lost the manifest.
   kReceiverRemoved,    // A second copy for a host in removed_host_ids.
   kNoManifest,         // A flow that this host has received.
+  kPruned,             // No bytes: an operator has erased the copies for a removed receiver.
 };
 
 // kOrphan: the bytes of one coflow and receiver are orphans. The last one counts.
@@ -264,7 +265,7 @@ struct OrphanRecord {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, receiver, cause, age);
-    codec.Require(cause <= OrphanCause::kNoManifest && age >= Duration::zero());
+    codec.Require(cause <= OrphanCause::kPruned && age >= Duration::zero());
   }
 };
 

@@ -306,6 +306,69 @@ TEST_F(OrphanTest, DrainHandsOverTheCopiesOfARemovedReceiver) {
   EXPECT_GE(cluster->SumMetrics().orphaned_flows, 2U);
 }
 
+// Host 1 is the only partner for the copy on host 2, whose receiver has been removed.
+class LastPartnerTest : public OrphanTest {
+ protected:
+  void SetUp() override {
+    allow_single_copy = true;
+    StartCluster(3);
+    coflow = StoreFlows(1, kFlowBytes);
+    cluster->RunFor(5s);
+  }
+  void RemoveReceiver() {
+    RemoveHosts({0});
+    cluster->RunFor(30s);
+  }
+  bool WaitForDrain(HostId host) {
+    GetHost(host).SetDraining(true);
+    return cluster->RunUntil([&] { return CountDrainWork(GetHost(host).GetMetrics()) == 0; }, 60s);
+  }
+
+  Coflow coflow;
+};
+
+TEST_F(LastPartnerTest, DrainWaitsUntilThePartnerHasTheOrphans) {
+  DropFrames<CopyOfferFrame>(INT_MAX);
+  RemoveReceiver();
+  EXPECT_FALSE(WaitForDrain(sender));
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_TRUE(WaitForDrain(sender));
+  RemoveHosts({sender});
+  cluster->RunFor(10s);
+  ExpectOrphans(1, coflow, 1, kFlowBytes, OrphanCause::kReceiverRemoved);
+}
+
+TEST_F(LastPartnerTest, PartnerDoesNotReturnPrunedOrphans) {
+  RemoveReceiver();
+  ASSERT_TRUE(PruneOrphans(sender, coflow));
+  for (const HostId host : {1, 2, 1}) {
+    cluster->RunFor(10s);
+    Restart(host);
+    cluster->RunFor(30s);
+    EXPECT_EQ(GetHost(sender).GetMetrics().held_copies, 0U);
+    EXPECT_EQ(cluster->SumMetrics().unrepaired_flows, 0U);
+    ExpectOrphans(1, coflow, 1, kFlowBytes, OrphanCause::kReceiverRemoved);
+  }
+}
+
+TEST_F(LastPartnerTest, DrainDoesNotRelyOnAPartnerThatHasPrunedTheOrphans) {
+  RemoveReceiver();
+  ASSERT_TRUE(PruneOrphans(1, coflow));
+  EXPECT_FALSE(WaitForDrain(sender));
+  ASSERT_TRUE(PruneOrphans(sender, coflow));
+  EXPECT_TRUE(WaitForDrain(sender));
+  ExpectNothingStored();
+}
+
+TEST_F(LastPartnerTest, PartnerReturnsPrunedOrphansOnceTheRemovalIsUndone) {
+  RemoveReceiver();
+  ASSERT_TRUE(PruneOrphans(sender, coflow));
+  cluster->SetMembers({0}, true);
+  Restart(1);
+  cluster->RunFor(60s);
+  EXPECT_EQ(GetHost(sender).GetMetrics().held_copies, 1U);
+}
+
 TEST_F(OrphanTest, RestoredReceiverKeepsTheFlowsOfASuspendedHolding) {
   for (const uint64_t size : {1000, 3'000'000}) {
     StartWithOptions({});

@@ -1,5 +1,6 @@
 #include "core/retention/copy_mirror.h"
 
+#include "core/replication/host_order.h"
 #include "core/retention/repair_tuning.h"
 
 namespace coflow {
@@ -97,9 +98,20 @@ size_t CopyMirror::CountRequiredCopies(
     absl::FunctionRef<bool(HostId)> has_left_without_flows) const {
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    if (!IsHandedOver(receiver) && !has_left_without_flows(receiver)) total_count += copy_count;
+    // The facts of a removed receiver are erased whether or not it had flows.
+    const bool is_obsolete =
+        !services_.options.membership->IsRemoved(receiver) && has_left_without_flows(receiver);
+    if (!is_obsolete && !IsHandedOver(receiver)) total_count += copy_count;
   }
   return total_count;
+}
+
+size_t CopyMirror::CountHandoverPartners(HostId receiver) const {
+  const Membership& membership = *services_.options.membership;
+  if (!membership.IsRemoved(receiver)) return 2;
+  const std::vector<HostId> hosts =
+      ListNearestHosts(membership, services_.options.host, 2, [](HostId /*host*/) { return true; });
+  return hosts.size() == 1 ? 1 : 2;
 }
 
 bool CopyMirror::IsExcluded(HostId receiver, HostId partner) const {
@@ -140,14 +152,14 @@ void CopyMirror::AdvancePass(HostId receiver) {
     return StartPass(lost, RepairTuning::kPassBackoff);
   }
   const bool is_handover = is_draining_ && lost.has_alternative;
+  const size_t partner_count = is_handover ? CountHandoverPartners(receiver) : 1;
   while (auto copy = lost.pass.TakeNextCopy()) {
     const CopyId id = MakeCopyId(copy->key, receiver, copy->offer.attempt);
     CopyPartners partners;
     std::ranges::copy_if(copies_.GetPartners(id), std::back_inserter(partners),
                          [&](HostId host) { return !IsExcluded(receiver, host); });
     const size_t first_index = services_.random() % candidates.size();
-    for (size_t count = 0; count < candidates.size() && partners.size() < (is_handover ? 2 : 1);
-         ++count) {
+    for (size_t count = 0; count < candidates.size() && partners.size() < partner_count; ++count) {
       const HostId host = candidates[(first_index + count) % candidates.size()];
       if (std::ranges::count(partners, host) == 0) partners.push_back(host);
     }
@@ -155,7 +167,7 @@ void CopyMirror::AdvancePass(HostId receiver) {
     copy->offer.is_handover = is_handover;
     copy->offer.receiver_state = copies_.ExportReceiverState(copy->key, receiver);
     copies_.SetPartners(id, partners);
-    lost.is_handed_over &= is_handover && partners.size() == 2;
+    lost.is_handed_over &= is_handover && partners.size() >= partner_count;
     for (const HostId partner : partners) {
       MonitorPartner(lost, partner);
       lost.pass.OfferCopy(partner, *copy, IfUnreachable::kRefuse);

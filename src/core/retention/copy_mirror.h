@@ -36,8 +36,8 @@ class CopyMirror {
 
   // The copies for receivers that do not respond, unless a responding partner has them too.
   [[nodiscard]] size_t CountUnmirroredCopies() const;
-  // All copies, orphans included, unless this host drains and two partners have them, or
-  // `has_left_without_flows` holds for their receiver.
+  // All copies, orphans included, unless this host drains and its partners have them, or
+  // `has_left_without_flows` holds for a receiver that is not removed.
   [[nodiscard]] size_t CountRequiredCopies(
       absl::FunctionRef<bool(HostId)> has_left_without_flows) const;
 
@@ -49,7 +49,7 @@ class CopyMirror {
     absl::btree_set<HostId> refusing_hosts;
     bool has_alternative = true;  // False for one pass after every candidate has refused.
     CopyPass pass;
-    bool is_handed_over = false;  // The pass has offered each copy to two partners.
+    bool is_handed_over = false;  // The pass has offered each copy to CountHandoverPartners.
     Timer timer;
   };
 
@@ -58,6 +58,8 @@ class CopyMirror {
   }
   void StartPass(LostReceiver& lost, Duration delay = 0s);
   void AdvancePass(HostId receiver);
+  // Two, or one for the orphans of a removed receiver if the cluster has only one other host.
+  [[nodiscard]] size_t CountHandoverPartners(HostId receiver) const;
   [[nodiscard]] bool IsExcluded(HostId receiver, HostId partner) const;
   [[nodiscard]] std::vector<HostId> ListCandidates(HostId receiver) const;
   void MonitorPartner(LostReceiver& lost, HostId partner);

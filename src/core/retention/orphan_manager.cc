@@ -4,6 +4,17 @@
 
 namespace coflow {
 
+OrphanManager::OrphanManager(NodeServices& services, LogWriter& log, OrphanTable& table,
+                             Inventory& inventory, CopyStore& copies)
+    : services_(services),
+      table_(table),
+      inventory_(inventory),
+      copies_(copies),
+      pruned_sets_(services, log, [this](OrphanTable::Id id) {
+        pruned_sets_.RemoveEntry(id);
+        return size_t{1};
+      }) {}
+
 void OrphanManager::FinishReplay() {
   std::vector<OrphanTable::Id> stale_ids;
   for (const auto& [id, entry] : table_.GetEntries()) {
@@ -34,6 +45,13 @@ size_t OrphanManager::EraseSlice(OrphanTable::Id id) {
   if (holding != nullptr && holding->FindOrphanedFlows() != nullptr)
     inventory_.ExpireHolding(*holding);
   return 1;
+}
+
+bool OrphanManager::PruneOrphans(OrphanTable::Id id) {
+  if (!IsListed(id) || !table_.PruneEntry(id)) return false;
+  if (services_.options.membership->IsRemoved(id.second))
+    pruned_sets_.AddEntry(id, OrphanCause::kPruned);
+  return true;
 }
 
 bool OrphanManager::IsListed(OrphanTable::Id id) const {

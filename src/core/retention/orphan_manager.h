@@ -9,9 +9,12 @@ namespace coflow {
 
 class OrphanManager {
  public:
-  OrphanManager(NodeServices& services, OrphanTable& table, Inventory& inventory, CopyStore& copies)
-      : services_(services), table_(table), inventory_(inventory), copies_(copies) {}
+  OrphanManager(NodeServices& services, LogWriter& log, OrphanTable& table, Inventory& inventory,
+                CopyStore& copies);
 
+  void RestoreRecord(const OrphanRecord& record) {
+    (record.cause == OrphanCause::kPruned ? pruned_sets_ : table_).RestoreRecord(record);
+  }
   // Call after the replay of the copy store, and before the holdings are loaded.
   void FinishReplay();
   // Call after any change of the holding.
@@ -21,7 +24,12 @@ class OrphanManager {
 
   [[nodiscard]] std::vector<OrphanReport> ListOrphans(const std::optional<CopyId>& after);
   [[nodiscard]] Result<PayloadRef> GetPayload(const CopyId& id);
-  bool PruneOrphans(OrphanTable::Id id) { return IsListed(id) && table_.PruneEntry(id); }
+  bool PruneOrphans(OrphanTable::Id id);
+  // Whether an operator has erased this host's copies for a receiver that is still removed. Other
+  // holders offer them again with each pass of their CopyMirror.
+  [[nodiscard]] bool IsPruned(OrphanTable::Id id) const {
+    return pruned_sets_.HasEntry(id) && services_.options.membership->IsRemoved(id.second);
+  }
 
  private:
   [[nodiscard]] bool IsOwn(OrphanTable::Id id) const { return id.second == services_.options.host; }
@@ -37,6 +45,7 @@ class OrphanManager {
   OrphanTable& table_;
   Inventory& inventory_;
   CopyStore& copies_;
+  OrphanTable pruned_sets_;  // See IsPruned. An entry lasts for orphan_retention.
 };
 
 }  // namespace coflow

@@ -29,7 +29,7 @@ void OrphanTable::AddEntry(Id id, OrphanCause cause) {
   const auto [entry, is_new] =
       entries_.try_emplace(id, Entry{cause, services_.now + services_.options.orphan_retention});
   if (!is_new) return;
-  if (entries_.size() == 1) {
+  if (entries_.size() == 1 && cause != OrphanCause::kPruned) {
     services_.environment.LogWarning(
         fmt::format("flows for host {} have neither a manifest nor a known release, and are kept "
                     "for orphan_retention; see `coflow orphans list`",
@@ -51,7 +51,7 @@ void OrphanTable::RemoveEntry(Id id) {
   const auto entry = entries_.extract(id);
   if (!entry) return;
   due_entries_.erase({entry.mapped().due_time, id});
-  log_.GetStore().Drop(GetGroup(id));
+  log_.GetStore().Drop(GetGroup(id, entry.mapped()));
 }
 
 bool OrphanTable::PruneEntry(Id id) {
@@ -69,7 +69,8 @@ void OrphanTable::SetDueTime(Id id, Entry& entry, Time time) {
 }
 
 void OrphanTable::ReplaceRecord(Id id, Entry& entry, LogSequence sequence) {
-  if (entry.record_sequence != 0) log_.GetStore().MarkReplaced(GetGroup(id), entry.record_sequence);
+  if (entry.record_sequence != 0)
+    log_.GetStore().MarkReplaced(GetGroup(id, entry), entry.record_sequence);
   entry.record_sequence = sequence;
   const Duration interval = services_.options.orphan_retention / kOrphanAgeRecordCount;
   SetDueTime(id, entry, std::min(entry.expiry, services_.now + std::max<Duration>(interval, 1s)));
@@ -77,7 +78,7 @@ void OrphanTable::ReplaceRecord(Id id, Entry& entry, LogSequence sequence) {
 
 void OrphanTable::LogEntry(Id id, Entry& entry) {
   const Duration age = services_.options.orphan_retention - (entry.expiry - services_.now);
-  log_.AppendRecord(GetGroup(id), OrphanRecord{id.first, id.second, entry.cause, age});
+  log_.AppendRecord(GetGroup(id, entry), OrphanRecord{id.first, id.second, entry.cause, age});
   ReplaceRecord(id, entry, log_.GetStore().GetAppendedSequence());
 }
 

@@ -43,8 +43,10 @@ class OrphanTable {
   [[nodiscard]] bool HasEntry(Id id) const { return entries_.contains(id); }
 
  private:
-  static Group GetGroup(Id id) {
-    return MakeGroup(ComputeFingerprint(id.second, id.first), GroupKind::kOrphan);
+  // An entry with the cause kPruned is in another table, and outlives that of the orphans.
+  static Group GetGroup(Id id, const Entry& entry) {
+    const CoflowKey key = entry.cause == OrphanCause::kPruned ? ~id.first : id.first;
+    return MakeGroup(ComputeFingerprint(id.second, key), GroupKind::kOrphan);
   }
   void SetDueTime(Id id, Entry& entry, Time time);
   // `sequence` is that of a new record of the entry.

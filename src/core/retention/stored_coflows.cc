@@ -127,7 +127,7 @@ void StoredCoflows::ReplayLog() {
             [&](const ContinuityRecord& record) {
               copies_.GetContinuity().RestoreRecord(static_cast<HostId>(key), record);
             },
-            [&](const OrphanRecord& record) { orphan_table_.RestoreRecord(record); },
+            [&](const OrphanRecord& record) { orphans_.RestoreRecord(record); },
             [&](const CopyTombstoneRecord& record) {
               copies_.GetTombstones().InsertTombstone(record, key);
             },

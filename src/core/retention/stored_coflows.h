@@ -167,7 +167,7 @@ class StoredCoflows {
   OrphanTable orphan_table_{services_, log_,
                             [this](OrphanTable::Id id) { return orphans_.EraseSlice(id); }};
   CopyStore copies_;
-  OrphanManager orphans_{services_, orphan_table_, inventory_, copies_};
+  OrphanManager orphans_{services_, log_, orphan_table_, inventory_, copies_};
   LegacyCopyReporter legacy_reporter_;
   LegacyCopyCollector legacy_collector_;
   CopyLossReporter loss_reporter_;

@@ -12,6 +12,11 @@ void StoredCoflows::HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
+  // A refusal would end the mirror of the source's other copies too, so only a drain gets one.
+  if (orphans_.IsPruned({key, frame.receiver})) {
+    const CopyResult result = frame.is_handover ? CopyResult::kRefused : CopyResult::kStored;
+    return transmitter_.Post(peer, CopyResultFrame{key, frame.attempt, result, frame.receiver});
+  }
   legacy_reporter_.HandleOffer(peer, key, frame);
   const CopyId id = MakeCopyId(key, frame.receiver, frame.attempt);
   if (peer == frame.receiver) copies_.ConfirmCopies(key, peer);
