@@ -13,20 +13,34 @@ function(coflow_add_lab_library name)
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/lab)
 endfunction()
 
-# A GoogleTest executable of the current directory's sources.
+# Ends a test that hangs. The sanitizers slow a simulation down by a factor of 10 to 30.
+if(COFLOW_SANITIZER)
+  set(COFLOW_TEST_TIMEOUT 900)
+else()
+  set(COFLOW_TEST_TIMEOUT 300)
+endif()
+
+# A GoogleTest executable of the current directory's sources. With STARTS_FIRST, a parallel CTest
+# starts its tests before the others, even in a new build directory, which has no measured times.
 function(coflow_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test STARTS_FIRST "" "")
+  set(properties TIMEOUT ${COFLOW_TEST_TIMEOUT})
+  if(test_STARTS_FIRST)
+    list(APPEND properties COST ${COFLOW_TEST_TIMEOUT})
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name} ${sources})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE GTest::gmock_main ${ARGN})
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
+  target_link_libraries(${name} PRIVATE GTest::gmock_main ${test_UNPARSED_ARGUMENTS})
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT ${COFLOW_TEST_TIMEOUT}
+    PROPERTIES ${properties})
 endfunction()
 
 # A test that runs `program` with the socket paths of a new local cluster as its arguments.
 function(coflow_add_cluster_test name host_count program)
   add_test(NAME ${name} COMMAND run_with_cluster ${host_count} ${program})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 300 ${ARGN})
+  set_tests_properties(${name} PROPERTIES TIMEOUT ${COFLOW_TEST_TIMEOUT} ${ARGN})
 endfunction()
 
 # A static library of the messages and gRPC stubs of one .proto file.

@@ -1,4 +1,4 @@
-coflow_add_test(promises_test coflow_sim)
+coflow_add_test(promises_test STARTS_FIRST coflow_sim)
 
 # A wall-clock step cannot change an outcome if the core links no clock.
 add_test(NAME FieldFailureTest.CoreReadsNoClock COMMAND sh -c

@@ -7,15 +7,23 @@
 namespace coflow {
 namespace {
 
-void ExpectNoViolations(FaultMix fault_mix, uint64_t first_seed = 1, uint64_t seed_count = 40) {
-  uint64_t complete_count = 0;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const SeedReport report = RunScenario(GenerateScenario(seed, fault_mix));
-    EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
-    complete_count += report.complete_count;
+constexpr uint64_t kSeedsPerTest = 5;
+
+// The parameter is the first seed.
+class CampaignVariantTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static void ExpectNoViolations(FaultMix fault_mix) {
+    uint64_t complete_count = 0;
+    for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+      const SeedReport report = RunScenario(GenerateScenario(seed, fault_mix));
+      EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
+      complete_count += report.complete_count;
+    }
+    EXPECT_GT(complete_count, kSeedsPerTest * 5);
   }
-  EXPECT_GT(complete_count, seed_count * 5);
-}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CampaignVariantTest,
+                         testing::Range<uint64_t>(1, 41, kSeedsPerTest));
 
 // In these seeds, a host that mirrors copies has lost all its witnesses, or has none yet.
 TEST(MembershipCampaignTest, MirrorWithoutWitnessesFindsAnotherPartner) {
@@ -25,24 +33,19 @@ TEST(MembershipCampaignTest, MirrorWithoutWitnessesFindsAnotherPartner) {
   }
 }
 
-TEST(ManyDisksTest, NoJobGetsWrongBytesBeyondTheFaultModel) {
+TEST_P(CampaignVariantTest, NoJobGetsWrongBytesBeyondTheFaultModel) {
   ExpectNoViolations(FaultMix::kManyDisks);
 }
 
-TEST(LongOutageTest, EveryPromiseHoldsWhenFaultsOutlastTheTimeouts) {
+TEST_P(CampaignVariantTest, EveryPromiseHoldsWhenFaultsOutlastTheTimeouts) {
   ExpectNoViolations(FaultMix::kLongOutages);
 }
 
-// These seeds are slow under the sanitizers, so they run as two tests.
-TEST(MembershipCampaignTest, EveryPromiseHoldsWhileHostsAreLostRemovedAndAdded) {
-  ExpectNoViolations(FaultMix::kMembership, /*first_seed=*/1, /*seed_count=*/20);
+TEST_P(CampaignVariantTest, EveryPromiseHoldsWhileHostsAreLostRemovedAndAdded) {
+  ExpectNoViolations(FaultMix::kMembership);
 }
 
-TEST(MembershipCampaignTest, EveryPromiseHoldsInFurtherSeeds) {
-  ExpectNoViolations(FaultMix::kMembership, /*first_seed=*/21, /*seed_count=*/20);
-}
-
-TEST(PowerLossTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
+TEST_P(CampaignVariantTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
   ExpectNoViolations(FaultMix::kPowerLoss);
 }
 

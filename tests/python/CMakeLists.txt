@@ -12,6 +12,6 @@ endif()
 foreach(test_file IN LISTS test_files)
   cmake_path(GET test_file STEM name)
   add_test(NAME Python.${name} COMMAND Python::Interpreter -B -m pytest -q ${test_file})
-  set_tests_properties(Python.${name} PROPERTIES TIMEOUT 600 ENVIRONMENT
+  set_tests_properties(Python.${name} PROPERTIES TIMEOUT 600 COST 600 ENVIRONMENT
     "PYTHONPATH=${PROJECT_BINARY_DIR}/python;COFLOW_BUILD_DIRECTORY=${PROJECT_BINARY_DIR}")
 endforeach()

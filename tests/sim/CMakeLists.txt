@@ -1,1 +1,1 @@
-coflow_add_test(sim_test coflow_sim)
+coflow_add_test(sim_test STARTS_FIRST coflow_sim)
