@@ -15,6 +15,7 @@ UNITY ?= ON
 # Each host is a daemon process: 8 for each core, up to 64.
 DEMO_HOSTS ?= $(shell cores=$$(nproc); echo $$((cores > 8 ? 64 : cores * 8)))
 
+HALF_JOBS = $$((($(JOBS) + 1) / 2))
 INSTALL_PACKAGES := packaging/install-packages.sh
 CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) $(CTEST_FLAGS) --test-dir
 ALL_OPTIONS := -DCOFLOW_BUILD_TESTS=ON -DCOFLOW_BUILD_PYTHON=ON -DCOFLOW_BUILD_GRPC=ON \
@@ -33,7 +34,7 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
   build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean \
-  build-releases test-known-issues
+  build-releases test-known-issues install-dask
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -52,10 +53,10 @@ test: build-tests
 	$(CTEST) build
 
 # DASK_PYTHON needs the packages below, and the minor version of PYTHON. Debian's Dask is too old, so
-# the default is an environment that micromamba creates.
+# the default is an environment that micromamba creates. A test has about two busy processes.
 test-dask: build-tests $(DASK_PYTHON)
 	PYTHONPATH=$(CURDIR)/build/python COFLOW_BUILD_DIRECTORY=$(CURDIR)/build \
-	  $(DASK_PYTHON) -B -m pytest -q tests/python/test_dask*.py
+	  $(DASK_PYTHON) -B -m pytest -q --numprocesses $(HALF_JOBS) --dist worksteal tests/python/test_dask*.py
 
 # For the scripts that test upgrades. Without the Git history, those report that they cannot run.
 build-releases:
@@ -72,11 +73,13 @@ build-release-%/build/bin/coflowd:
 # Needs root. The scripts that test upgrades also need `make build-releases`.
 test-known-issues: build-tests $(DASK_PYTHON)
 	@$(INSTALL_PACKAGES) reproductions
-	tests/reproductions/run_all.py --known-issues --jobs $$((($(JOBS) + 1) / 2)) --timeout 330
+	tests/reproductions/run_all.py --known-issues --jobs $(HALF_JOBS) --timeout 330
+
+install-dask: $(DASK_PYTHON)
 
 build-dask/bin/python:
 	micromamba create -y -q -p $(CURDIR)/build-dask -c conda-forge python=3.11 dask-core=2026.8 \
-	  distributed=2026.8 pandas pyarrow pytest dask-geopandas pyproj
+	  distributed=2026.8 pandas pyarrow pytest pytest-xdist dask-geopandas pyproj
 
 # clang-tidy needs the compilation database and the generated protobuf headers.
 lint: build-tests
