@@ -1,6 +1,6 @@
 # K1022: Queries that fail on every replica can keep a valid one from failing over
 
-Status: open, partly fixed
+Status: fixed
 Severity: other
 
 **Found by** an independent, model-run test on real daemons, before the release. The machine was heavily loaded.
@@ -12,6 +12,9 @@ Severity: other
 **First fix.** At first every second error was charged, and only successful failovers refilled the budget. So 180 of the 240 completed, and with two failing zones 20 of 30 gathers of 240 shards.
 Now only shards that fail in the end are charged, and every reply refills. That fixed the two zones.
 
-**What is left.** By the code, a bad query makes a second pass and so costs four tokens, while the three valid ones between earn three. The budget is then empty at times. This was not traced.
+**Second fix.** A bad query made a second pass and so cost four tokens, while the three valid ones between earned three. Half of the budget is now kept for first failovers, so it lasts while half of the queries are valid.
+The lead also tells a replica that another has answered the call which it failed. That replica then [declines](service-trials.md) its calls, which needs no token, whatever the share of bad queries.
 
-**Tests.** `tests/reproductions/gather/bad_queries_block_failover.py`, expected to fail, and `two_failing_zones_exhaust_failovers.py`.
+If over half of the queries are bad when a replica begins to fail, some valid ones still fail, until three have had a token.
+
+**Tests.** `BadQueryTest`, `tests/reproductions/gather/bad_queries_block_failover.py` and `two_failing_zones_exhaust_failovers.py`.

@@ -1,6 +1,6 @@
 # K1024: A slow replica is not avoided if handlers take over half of the timeout
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** an independent, model-run test on real daemons, before the release. The machine was heavily loaded.
@@ -18,6 +18,7 @@ At a load average near 700 on 32 CPUs, the lead also shed 32 of 80 such gathers.
 **Cause**, from the code. A service becomes an [outlier](outlier-table.md) when all of its workers stall, or when another replica answers its calls sooner. Here no hedge can finish, and a call that expires accuses nobody.
 An entry also lasts at most 600 ms, which is less than one such call.
 
-**Fix.** None was built. A lead could accuse a replica whose running call expires after the other shards have answered, with a lifetime of some timeouts. It must not take an expensive shard for a slow replica.
+**Fix.** After a call has expired, its host runs new calls as [trials](service-trials.md) while their leads use another replica. If that one answers and the trial does not, the service is faulty, and declines its calls.
+The first row then had 119 of 125 in one run. Five of those misses start before the first slow call has expired.
 
-**Tests.** `tests/reproductions/gather/slow_zone_is_not_avoided_without_hedges.py`, expected to fail.
+**Tests.** `TrialWidthTest.SlowZoneIsAvoidedAlthoughNoHedgeCanFinish`, `TrialTest.ShardThatExpiresOnEveryReplicaEjectsNone` and `tests/reproductions/gather/slow_zone_is_not_avoided_without_hedges.py`.

@@ -1,6 +1,6 @@
 # K1025: A service that stalls repeatedly is avoided less well each time
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** an independent, model-run test on real daemons, before the release. The machine was heavily loaded.
@@ -10,6 +10,7 @@ Severity: other
 **Probable cause**, from the code and not traced. When a stall ends, `WorkerPool` takes the times of the stalled calls as samples of the handler's time. The next stall is then recognized only after seconds.
 Meanwhile the host's plan rejects more calls than may move, so the gather is demoted, and a demoted gather has no hedges.
 
-**Fix.** None was built. The model could ignore a call that ends during a stall.
+**Fix.** The model ignores a call that ran during a stall, or that was cancelled while other replicas overtook this one. The stall timeout, which doubled with each stall, no longer learns from the latter either.
+No gather of the script then missed, and none was demoted.
 
-**Tests.** `tests/reproductions/gather/repeated_stall_demotes_gathers.py`, expected to fail.
+**Tests.** `TrialTest.RepeatedStallIsAvoidedEachTime` and `tests/reproductions/gather/repeated_stall_demotes_gathers.py`.

@@ -14,4 +14,5 @@ The scripts are in `tests/reproductions/gather`, and the figures are from real d
 | No failover below a failover | A host that failed in both tiers left 54 of 60 | One, while the budget is full |
 | Only crashes and silences counted | A request that hung made each host an outlier in turn, moved on, and reached all five | A host that is left as an outlier counts too, as does an acknowledged hedge |
 
-The tiers do not share one counter. Each lead has its own budget, and a flag in the request limits the tiers below a failover. The first gather of an outage makes 7 leaf calls, the next ones 5, and the mean soon approaches 1.
+At first the tiers shared only a flag, which allowed one failover in each tier below a failover. That still doubles with each tier, and two tiers made 7 leaf calls. Now a request carries the count of failovers that led to it, and an error
+the count that its nested gathers spent. In the simulator, trees of two, three and four tiers each make 5 leaf calls. On real daemons, a lasting outage of the leaves has 1.6 for each root gather.

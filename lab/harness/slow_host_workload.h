@@ -20,15 +20,21 @@ enum class HostFaultKind : uint8_t {
   kFailing,  // Handlers return kInternal.
   // Only the simulator has the others.
   kSlowCpu,       // Each datagram takes `factor` times as much CPU time.
-  kShortPauses,   // The host is paused for 30 ms of every 100 ms.
+  kShortPauses,   // The host is paused for 30% of every cycle.
   kDelayedLink,   // Its datagrams take 3 ms times `factor` longer.
   kNarrowLink,    // Its ports carry 10 Mbps.
-  kFlappingLink,  // It is cut off for 50 ms of every 100 ms.
+  kFlappingLink,  // It is cut off for half of every cycle.
   kCutPairs,      // It is cut off from a random third of the other hosts.
+  kOneWayCuts,    // The same, but only for the datagrams that it sends.
+  kLossyLink,     // It loses 30% of its datagrams in each direction.
+  kStarved,       // The host is paused for 95% of every cycle.
+  kPartlyStuck,   // The handlers of a quarter of its calls do not return until the fault ends.
+  kSlowBursts,    // Handlers take `factor` times as long in half of every cycle.
 };
-inline constexpr std::array<std::string_view, 12> kHostFaultNames{
-    "none",     "killed",       "paused",       "stuck",       "slow",          "failing",
-    "slow-cpu", "short-pauses", "delayed-link", "narrow-link", "flapping-link", "cut-pairs"};
+inline constexpr std::array<std::string_view, 17> kHostFaultNames{
+    "none",         "killed",       "paused",       "stuck",        "slow",          "failing",
+    "slow-cpu",     "short-pauses", "delayed-link", "narrow-link",  "flapping-link", "cut-pairs",
+    "one-way-cuts", "lossy-link",   "starved",      "partly-stuck", "slow-bursts"};
 
 struct HostFault {
   // The hosts that have the fault in its `phase`. They are consecutive, like a rack or a zone.
@@ -48,13 +54,15 @@ struct HostFault {
                                                 phase_offset < GetPhaseTime() + kLeadMargin);
       const bool is_victim =
           (lead + host_count - phase * victim_count % host_count) % host_count < victim_count;
-      if (is_near && is_victim && lead < host_count && kind != HostFaultKind::kNone &&
-          kind != HostFaultKind::kStuck && kind != HostFaultKind::kSlow &&
-          kind != HostFaultKind::kFailing) {
-        return false;
-      }
+      if (is_near && is_victim && lead < host_count && AffectsLeads())
+        return counts_victims && offset <= duration;
     }
-    return true;
+    return !counts_victims;
+  }
+  [[nodiscard]] bool AffectsLeads() const {
+    using enum HostFaultKind;
+    return kind != kNone && kind != kStuck && kind != kSlow && kind != kFailing &&
+           kind != kPartlyStuck && kind != kSlowBursts;
   }
 
   // The result covers the gathers that start from kLeadIn before the fault to kAftermath after it.
@@ -68,9 +76,13 @@ struct HostFault {
   Duration duration = std::chrono::seconds(1);
   int64_t phase_count = 1;  // The fault moves to the next hosts after each phase.
   double factor = 10;
+  Duration cycle_time = std::chrono::milliseconds(100);  // Of the faults that come and go.
+  bool counts_victims = false;  // The result covers the victims' own gathers instead of the others.
 };
 
 struct SlowHostLoad {
+  static constexpr uint32_t kRacksPerZone = 3;
+
   uint32_t host_count = 198;  // A multiple of 3. Each third is a zone.
   // If this is positive, that many further hosts are the only leads. Otherwise every host leads.
   uint32_t lead_count = 0;
@@ -81,6 +93,8 @@ struct SlowHostLoad {
   uint32_t worker_count = 4;
   double utilization = 0.5;  // Of the workers.
   Duration mean_handler_time = std::chrono::milliseconds(5);
+  Duration min_timeout = std::chrono::milliseconds(20);
+  Duration max_timeout = std::chrono::milliseconds(300);
   uint32_t mean_width = 40;
   uint32_t reply_bytes = 1000;
   double hot_shard_factor = 1;  // The calls of the first shard take this multiple on every replica.
@@ -116,7 +130,8 @@ class SlowHostWorkload {
   }
   SlowHostQuery DrawQuery(Sampler& sampler) const {
     SlowHostQuery query{sampler.DrawIndex(UINT64_MAX),
-                        ScaleTime(std::chrono::milliseconds(1), sampler.DrawUniform(20, 300))};
+                        load_.min_timeout + ScaleTime(load_.max_timeout - load_.min_timeout,
+                                                      sampler.DrawUniform(0, 1))};
     const uint64_t width = (load_.mean_width + 1) / 2 + sampler.DrawIndex(load_.mean_width | 1);
     while (query.shard_ids.size() < width) {
       const double position = sampler.DrawUniform(0, cumulative_weights_.back());

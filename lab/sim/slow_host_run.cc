@@ -9,7 +9,6 @@ namespace {
 
 constexpr const char* kMatrixService = "search";
 constexpr Duration kFaultStart = 1500ms;
-constexpr Duration kCycleTime = 100ms;  // Of the faults that come and go.
 
 class SlowHostRun {
  public:
@@ -29,13 +28,13 @@ class SlowHostRun {
     for (int64_t phase = 0; phase < fault.phase_count; ++phase) SchedulePhase(phase);
     cluster_.GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       datagram_counts_[datagram.destination] += IsDuringFault();
-      return !IsCut(datagram.source, datagram.destination) &&
-             !IsCut(datagram.destination, datagram.source);
+      return !IsCut(datagram.source, datagram.destination, /*is_sent=*/true) &&
+             !IsCut(datagram.destination, datagram.source, /*is_sent=*/false);
     });
   }
 
   SimulatedSlowHostResult Run() {
-    cluster_.RunFor(GetLastStart().time_since_epoch() + 400ms);
+    cluster_.RunFor(GetLastStart().time_since_epoch() + load_.max_timeout + 100ms);
     for (HostId host = 0; host < load_.host_count; ++host) {
       if (host < fault_.victim_count) {
         result_.victim_datagram_count += 1.0 * datagram_counts_[host] / fault_.victim_count;
@@ -57,6 +56,11 @@ class SlowHostRun {
     options.host_count = workload_.GetTotalHostCount();
     options.seed = load_.seed;
     options.store_kind = StoreKind::kNone;
+    const uint32_t zone_size = load_.host_count / 3;
+    const uint32_t rack_size = std::max(zone_size / SlowHostLoad::kRacksPerZone, 1U);
+    for (HostId host = 0; host < load_.host_count; ++host)
+      options.labels.push_back(
+          {std::to_string(host / rack_size), std::to_string(host / zone_size)});
     return options;
   }
   [[nodiscard]] Time GetLastStart() const {
@@ -69,11 +73,17 @@ class SlowHostRun {
   [[nodiscard]] bool HasFault(HostId host, HostFaultKind kind) const {
     return fault_.kind == kind && cluster_.GetTime() < fault_ends_[host];
   }
-  [[nodiscard]] bool IsCut(HostId victim, HostId other) const {
-    if (HasFault(victim, HostFaultKind::kCutPairs))
+  [[nodiscard]] bool IsFirstHalfOfCycle() const {
+    return (cluster_.GetTime() - Time(kFaultStart)) % fault_.cycle_time < fault_.cycle_time / 2;
+  }
+  // Whether a datagram that `victim` sends to `other`, or else receives from it, is dropped.
+  bool IsCut(HostId victim, HostId other, bool is_sent) {
+    using enum HostFaultKind;
+    if (HasFault(victim, kCutPairs) || (HasFault(victim, kOneWayCuts) && is_sent))
       return HashValues(load_.seed, victim, other) % 3 == 0;
-    return HasFault(victim, HostFaultKind::kFlappingLink) &&
-           (cluster_.GetTime() - Time(kFaultStart)) % kCycleTime < kCycleTime / 2;
+    if (HasFault(victim, kLossyLink))
+      return HashValues(load_.seed, ++lossy_datagram_count_) % 10 < 3;
+    return HasFault(victim, kFlappingLink) && IsFirstHalfOfCycle();
   }
 
   void Serve(HostId host) {
@@ -94,8 +104,15 @@ class SlowHostRun {
   HandlerTask MakeTask(HostId host, const ServiceCall& call) {
     const Query& query = queries_[call.coflow_id];
     Duration time = workload_.GetHandlerTime(query.seed, query.shard_ids[call.shard_index]);
-    if (HasFault(host, HostFaultKind::kSlow)) time = Scale(time, fault_.factor);
-    if (HasFault(host, HostFaultKind::kStuck)) time += fault_ends_[host] - cluster_.GetTime();
+    if (HasFault(host, HostFaultKind::kSlow) ||
+        (HasFault(host, HostFaultKind::kSlowBursts) && IsFirstHalfOfCycle())) {
+      time = Scale(time, fault_.factor);
+    }
+    if (HasFault(host, HostFaultKind::kStuck) ||
+        (HasFault(host, HostFaultKind::kPartlyStuck) &&
+         HashValues(query.seed, host, call.shard_index) % 4 == 0)) {
+      time += fault_ends_[host] - cluster_.GetTime();
+    }
     const bool fails = HasFault(host, HostFaultKind::kFailing);
     result_.run_counts[host] += IsDuringFault();
     return {.work_time = time,
@@ -149,9 +166,11 @@ class SlowHostRun {
   void SchedulePhase(int64_t phase) {
     const Time start = Time(kFaultStart + phase * fault_.GetPhaseTime());
     const Time end = start + fault_.GetPhaseTime();
-    const Duration cycle_time =
-        fault_.kind == HostFaultKind::kShortPauses ? kCycleTime : fault_.GetPhaseTime();
-    const Duration active_time = fault_.kind == HostFaultKind::kShortPauses ? 30ms : cycle_time;
+    const double active_share = fault_.kind == HostFaultKind::kShortPauses ? 0.3
+                                : fault_.kind == HostFaultKind::kStarved   ? 0.95
+                                                                           : 1;
+    const Duration cycle_time = active_share < 1 ? fault_.cycle_time : fault_.GetPhaseTime();
+    const Duration active_time = Scale(cycle_time, active_share);
     EventQueue& queue = cluster_.GetQueue();
     for (const HostId host : fault_.ListVictims(phase, load_.host_count)) {
       queue.Schedule(start, [this, host, end] { fault_ends_[host] = end; });
@@ -168,7 +187,7 @@ class SlowHostRun {
     if (fault_.kind == kKilled) {
       if (is_active) return host.Kill();
       COFLOW_CHECK(host.Start().has_value());
-    } else if (fault_.kind == kPaused || fault_.kind == kShortPauses) {
+    } else if (fault_.kind == kPaused || fault_.kind == kShortPauses || fault_.kind == kStarved) {
       is_active ? host.Pause() : host.Resume();
     } else if (fault_.kind == kSlowCpu) {
       host.SetCpuFactor(is_active ? fault_.factor : 1);
@@ -186,6 +205,7 @@ class SlowHostRun {
   const HostFault fault_;
   const SlowHostWorkload workload_;
   Sampler sampler_;
+  uint64_t lossy_datagram_count_ = 0;
   SimulatedCluster cluster_;
   std::deque<SimulatedWorkerPool> pools_;
   std::deque<Query> queries_;

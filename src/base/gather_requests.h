@@ -41,7 +41,7 @@ struct GatherRequest {
   uint64_t parent_call_id = 0;  // The ServiceCall that it is nested in, or 0.
   // The node sets these two; see RequestBody.
   uint32_t sibling_count = 1;
-  bool is_failover = false;
+  uint8_t failover_count = 0;
   // For how long results currently wait for the client and its callbacks; see `report_time`.
   Duration callback_delay{};
 };

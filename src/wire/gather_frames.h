@@ -14,6 +14,8 @@ namespace coflow {
 // the first target of its RequestFrame.
 inline constexpr FlowId kFirstRequestFlowId = kMaxShardCount;
 inline constexpr size_t kMaxTargetCount = 48;
+// The failovers after errors that one shard and the gathers nested in its calls have together.
+inline constexpr int kMaxFailoverCount = 4;
 
 struct CallTarget {
   HostId host = kUnknownHost;
@@ -111,7 +113,8 @@ struct RequestBody {
   uint32_t usual_delay_us = 0;
   // Bit i is set if the frame's target i may be declined, because it has another replica.
   uint64_t declinable_targets = 0;
-  bool is_failover = false;  // Another replica has failed this call, or one that it is nested in.
+  // The failovers after errors that have led to this call, in all tiers.
+  uint8_t failover_count = 0;
   Bytes payload;
 
   template <typename Codec>
@@ -119,13 +122,14 @@ struct RequestBody {
     codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, cost,
           sibling_count, shedding_rank, reply_delay_us, offer);
     if (Codec::kIsDecoder || ack_delay_us > 0) {
-      SerializeTrailingFields(codec, ack_delay_us, usual_delay_us, declinable_targets, is_failover);
+      SerializeTrailingFields(codec, ack_delay_us, usual_delay_us, declinable_targets,
+                              failover_count);
     }
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
                   timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&
                   shard_count >= 1 && shard_count <= kMaxShardCount && sibling_count >= 1 &&
-                  sibling_count <= kMaxShardCount);
+                  sibling_count <= kMaxShardCount && failover_count <= kMaxFailoverCount);
   }
 };
 
@@ -207,9 +211,10 @@ enum class CallProgress : uint8_t {
   kQueued,   // The reply waits for its turn at the egress port, or for a GrantFrame.
   kFailed,
   kWaiting,  // The call waits for a worker.
-  // Only a lead with Capability::kHostHealth gets the next two.
+  // Only a lead with Capability::kHostHealth gets the next three.
   kDeclined,  // The host cannot start the call in time, and has forgotten it.
   kRepeated,  // The reply that follows had been sent before the retry arrived.
+  kTrial,  // The same as kDeclined, but the host runs the call like a hedge, to test its service.
 };
 
 // What a call that has failed has cost its host.
@@ -226,10 +231,11 @@ struct CallProgressFrame {
   CallProgress progress = CallProgress::kUnknown;
   ErrorCode error_code = ErrorCode::kInternal;  // These two are present only for kFailed.
   Bytes error_message;
-  bool is_port_uncontended = false;  // For kQueued: the reply waits for no other coflow.
-  FailedRun run = FailedRun::kNone;  // For kFailed.
-  uint32_t remaining_time_us = 0;    // For kRunning and kWaiting: few such calls need longer.
-  bool is_acknowledgement = false;   // For those two and kQueued: no retry has asked for the frame.
+  bool is_port_uncontended = false;   // For kQueued: the reply waits for no other coflow.
+  FailedRun run = FailedRun::kNone;   // For kFailed.
+  uint8_t nested_failover_count = 0;  // For kFailed: those of a failed shard of a nested gather.
+  uint32_t remaining_time_us = 0;     // For kRunning and kWaiting: few such calls need longer.
+  bool is_acknowledgement = false;  // For those two and kQueued: no retry has asked for the frame.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -241,14 +247,15 @@ struct CallProgressFrame {
         SerializeTrailingFields(codec, is_acknowledgement);
     }
     if (progress == CallProgress::kFailed && (Codec::kIsDecoder || run != FailedRun::kNone))
-      SerializeTrailingFields(codec, run);
+      SerializeTrailingFields(codec, run, nested_failover_count);
     if ((progress == CallProgress::kRunning || progress == CallProgress::kWaiting) &&
         (Codec::kIsDecoder || remaining_time_us > 0 || is_acknowledgement)) {
       SerializeTrailingFields(codec, remaining_time_us, is_acknowledgement);
     }
-    codec.Require(progress <= CallProgress::kRepeated && run <= FailedRun::kCrashed &&
+    codec.Require(progress <= CallProgress::kTrial && run <= FailedRun::kCrashed &&
                   error_code >= ErrorCode::kInvalidArgument && error_code <= ErrorCode::kInternal &&
-                  error_message.size() <= kMaxShardErrorBytes);
+                  error_message.size() <= kMaxShardErrorBytes &&
+                  nested_failover_count <= kMaxFailoverCount);
   }
 };
 

@@ -95,21 +95,33 @@ TEST_F(FailoverTest, CallsThatNeverRanFollowARollingRestart) {
       396);
 }
 
-// Hosts 1 to 3 are aggregators, and hosts 4 to 6 their leaves.
-TEST_F(FailoverTest, FailoversOfNestedTiersAddUp) {
-  Start({.host_count = 7, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+// The parameter is the number of tiers, of which each has three hosts.
+class NestedFailoverTest : public GatherTest, public testing::WithParamInterface<HostId> {};
+INSTANTIATE_TEST_SUITE_P(Tiers, NestedFailoverTest, testing::Values(2, 3, 4));
+
+TEST_P(NestedFailoverTest, TiersShareFourFailovers) {
+  const HostId first_leaf = 3 * GetParam() - 2;
+  Start({.host_count = first_leaf + 3U,
+         .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
   handler = [&](HostId host, const ServiceCall& call) {
-    if (host <= 3)
-      Launch({.timeout = 500ms, .shards = {{4, 5, 6}}, .parent_call_id = call.call_id}, host);
-    return Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"}), host <= 3 ? 10ms : 0ms};
+    const int tier = (host + 2) / 3;
+    if (host < first_leaf) {
+      const auto next = static_cast<HostId>(3 * tier + 1);
+      Launch({.timeout = 5s,
+              .shards = {{next, static_cast<HostId>(next + 1), static_cast<HostId>(next + 2)}},
+              .parent_call_id = call.call_id},
+             host);
+    }
+    return Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"}),
+                  1ms * (1 << 2 * (GetParam() - tier))};
   };
-  // The first one shows each aggregator that failovers are in vain.
-  RunGather({.timeout = 1s, .shards = {{1, 2, 3}}});
-  EXPECT_EQ(calls.size(), 3 + (3 + 2 + 2));
-  calls.clear();
-  RunGather({.timeout = 1s, .shards = {{1, 2, 3}}});
-  EXPECT_EQ(std::ranges::count_if(calls, [](const ReceivedCall& call) { return call.host > 3; }),
-            3 + 1 + 1);
+  for (int index = 0; index < 2; ++index) {
+    calls.clear();
+    RunGather({.timeout = 10s, .shards = {{1, 2, 3}}});
+    EXPECT_EQ(std::ranges::count_if(
+                  calls, [&](const ReceivedCall& call) { return call.host >= first_leaf; }),
+              1 + 4);
+  }
 }
 
 }  // namespace

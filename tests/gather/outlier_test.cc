@@ -25,7 +25,9 @@ class OutlierTableTest : public testing::Test {
     return records;
   }
 
-  Transcript transcript{{.host_count = 10, .store_kind = StoreKind::kNone}};
+  Transcript transcript{{.host_count = 10,
+                         .store_kind = StoreKind::kNone,
+                         .labels = {{}, {}, {}, {}, {}, {"a"}, {"a"}, {"a"}, {"a"}}}};
 };
 
 TEST_F(OutlierTableTest, OnlyThreeLeadsMakeAnOutlierForOthers) {
@@ -35,6 +37,14 @@ TEST_F(OutlierTableTest, OnlyThreeLeadsMakeAnOutlierForOthers) {
     EXPECT_EQ(CountOutliers(), 0);
   }
   Feed(4, {.host = kSubject, .witness = 3});
+  EXPECT_EQ(CountOutliers(), 1);
+}
+
+TEST_F(OutlierTableTest, LeadsOfOneRackCountOnce) {
+  for (const HostId witness : {5, 6, 7, 8, 1})
+    Feed(witness, {.host = kSubject, .witness = witness});
+  EXPECT_EQ(CountOutliers(), 0);
+  Feed(2, {.host = kSubject, .witness = 2});
   EXPECT_EQ(CountOutliers(), 1);
 }
 
@@ -138,6 +148,20 @@ TEST_F(HostHealthTest, RelayThatCannotReachAHostIsAvoided) {
   for (int index = 0; index < 300; ++index)
     ExpectComplete(Launch({.timeout = 100ms, .shards = MakeShards(64)}));
   EXPECT_THAT(GetLeadMetrics().requests_retried, testing::AllOf(testing::Ge(1), testing::Le(12)));
+}
+
+TEST_F(HostHealthTest, RelayThatCannotReachAHostStillRelaysToOthers) {
+  Start({.host_count = 129, .fabric = {.link_mbps = 10'000}});
+  cluster->GetFabric().Partition({1}, PartitionDirection::kBoth, {2, 3, 4});
+  for (int index = 0; index < 100; ++index)
+    ExpectComplete(Launch({.timeout = 100ms, .shards = MakeShards(64)}));
+  ASSERT_GE(GetLeadMetrics().requests_retried, 1);
+  const uint64_t relayed_count = cluster->GetHost(1).GetMetrics().requests_relayed;
+  std::vector<ReplicaList> shards{{1}};
+  for (HostId host = 66; host <= 128; ++host) shards.push_back({host});
+  for (int index = 0; index < 100; ++index)
+    ExpectComplete(Launch({.timeout = 100ms, .shards = shards}));
+  EXPECT_GT(cluster->GetHost(1).GetMetrics().requests_relayed, relayed_count);
 }
 
 TEST_F(HostHealthTest, RestartedServiceStartsSlowly) {

@@ -12,7 +12,6 @@ namespace {
 
 constexpr double kMinOnTimeShare = 0.99;
 constexpr double kMaxRunsPerCall = 1.1;
-constexpr uint32_t kRacksPerZone = 3;
 
 struct Flags {
   SlowHostLoad load;
@@ -21,6 +20,8 @@ struct Flags {
   std::vector<std::string> scopes{"host", "rack", "zone"};
   std::vector<double> durations_s{0.1, 1, 10};
   double handler_ms = 5;
+  std::pair<double, double> timeouts_ms{20, 300};
+  double cycle_ms = 100;
   bool uses_processes = false;
   bool prints_counters = false;
 };
@@ -28,7 +29,7 @@ struct Flags {
 uint32_t CountVictims(const std::string& scope, uint32_t host_count) {
   const uint32_t zone_size = host_count / 3;
   if (scope == "host") return 1;
-  return scope == "zone" ? zone_size : std::max(zone_size / kRacksPerZone, 1U);
+  return scope == "zone" ? zone_size : std::max(zone_size / SlowHostLoad::kRacksPerZone, 1U);
 }
 
 std::string FormatCounters(const SimulatedSlowHostResult& result) {
@@ -66,6 +67,9 @@ bool RunCell(const Flags& flags, const HostFault& fault, const std::string& scop
 
 int RunMatrix(Flags& flags) {
   flags.load.mean_handler_time = Scale(1ms, flags.handler_ms);
+  flags.load.min_timeout = Scale(1ms, flags.timeouts_ms.first);
+  flags.load.max_timeout = Scale(1ms, flags.timeouts_ms.second);
+  flags.fault.cycle_time = Scale(1ms, flags.cycle_ms);
   std::unique_ptr<ProcessFleet> fleet;
   if (flags.uses_processes) fleet = std::make_unique<ProcessFleet>(flags.load);
   fmt::print("fault         scope    s on time  shed   runs\n");
@@ -107,6 +111,11 @@ int main(int argc, char** argv) try {
   app.add_option("--phases", flags.fault.phase_count, "The fault moves after each")
       ->check(CLI::Range(1, 1000));
   app.add_option("--factor", flags.fault.factor, "Of a slow fault")->check(CLI::PositiveNumber);
+  app.add_option("--cycle-ms", flags.cycle_ms, "Of a fault that comes and goes")
+      ->check(CLI::Range(1, 60'000));
+  app.add_flag("--victims", flags.fault.counts_victims, "Count the gathers of the faulty leads");
+  app.add_option("--timeouts-ms", flags.timeouts_ms, "The least and the largest")
+      ->check(CLI::Range(1, 60'000));
   app.add_option("--hosts", load.host_count, "A multiple of 3")->check(CLI::Range(21, 9000));
   app.add_option("--leads", load.lead_count, "Further hosts that are the only leads")
       ->check(CLI::Range(0, 1000));
@@ -115,12 +124,13 @@ int main(int argc, char** argv) try {
   app.add_option("--utilization", load.utilization, "Of the workers")->check(CLI::PositiveNumber);
   app.add_option("--handler-ms", flags.handler_ms, "The mean")->check(CLI::PositiveNumber);
   app.add_option("--width", load.mean_width, "The mean shard count of a gather")
-      ->check(CLI::Range(1, 40));
+      ->check(CLI::Range(1, 1000));
   app.add_option("--workers", load.worker_count, "Of each host")->check(CLI::Range(1, 64));
   app.add_option("--reply-bytes", load.reply_bytes)->check(CLI::Range(20, 1 << 20));
   app.add_option("--seed", load.seed);
   app.add_flag("--counters", flags.prints_counters, "Print the simulated nodes' counters");
   CLI11_PARSE(app, argc, argv);
+  if (load.mean_width > load.host_count) throw std::runtime_error("--width exceeds --hosts");
   return RunMatrix(flags);
 } catch (const std::exception& error) {
   fmt::print(stderr, "slow_hosts_bench: {}\n", error.what());

@@ -23,7 +23,6 @@ constexpr const char* kService = "search";
 constexpr size_t kSampleCount = 1 << 18;  // Of the ring of recent gathers.
 constexpr Duration kStartupTime = 3s;     // For the handshakes.
 constexpr Duration kWarmUpTime = 2s;
-constexpr Duration kLongestTimeout = 300ms;
 
 template <typename T>
 T GetValue(Result<T> result) {
@@ -189,7 +188,7 @@ void ProcessFleet::SetFault(const HostFault& fault, HostId host, bool is_active)
 
 SlowHostResult ProcessFleet::RunFault(const HostFault& fault) {
   const uint64_t first_sample = shared_->sample_count;
-  const Time start_time = Clock::now() + kLongestTimeout;
+  const Time start_time = Clock::now() + load_.max_timeout;
   shared_->factor = fault.factor;
   for (int64_t phase = 0; phase <= fault.phase_count; ++phase) {
     std::this_thread::sleep_until(start_time + phase * fault.GetPhaseTime());
@@ -202,7 +201,7 @@ SlowHostResult ProcessFleet::RunFault(const HostFault& fault) {
       SetFault(fault, host, true);
   }
   std::this_thread::sleep_until(start_time + fault.duration + HostFault::kAftermath +
-                                kLongestTimeout);
+                                load_.max_timeout);
   const uint64_t end_sample = shared_->sample_count;
   COFLOW_CHECK(end_sample - first_sample < kSampleCount);
   SlowHostResult result;

@@ -91,12 +91,11 @@ class FailoverBudget {
   }
   void RecordReply() { AddTokens(1); }
   void RecordFailure(int failover_count) { AddTokens(-failover_count); }
-  // Whether a shard that has had `failover_count` may have another.
+  // Whether a shard that has had `failover_count` may have another. Half of the tokens are kept for
+  // first ones, so that those do not run out while most shards get a reply.
   [[nodiscard]] bool HasToken(int failover_count) const {
-    return token_count_ >= failover_count + 1;
+    return token_count_ >= (failover_count == 0 ? 1 : kCapacity / 2);
   }
-  // True unless failovers have recently been in vain.
-  [[nodiscard]] bool IsFull() const { return token_count_ > kCapacity - 0.5; }
 
  private:
   static constexpr double kCapacity = 32;

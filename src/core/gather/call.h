@@ -45,11 +45,23 @@ struct NestedDemotion {
   DemotionCause cause;
 };
 
-// An event: a gather that is nested in a call of `client` has waited for optional replies.
-struct NestedWait {
+// What the gathers that are nested in a call have spent, as the maximum over them.
+struct NestedCost {
+  void Merge(const NestedCost& other) {
+    optional_wait = std::max(optional_wait, other.optional_wait);
+    failover_count = std::max(failover_count, other.failover_count);
+  }
+  bool operator==(const NestedCost&) const = default;
+
+  Duration optional_wait{};    // See ReplyFrame.
+  uint8_t failover_count = 0;  // Of a shard that has failed in the end.
+};
+
+// An event: a gather that is nested in a call of `client` has ended.
+struct NestedEnd {
   ClientId client;
   uint64_t parent_call_id;
-  Duration optional_wait;
+  NestedCost cost;
 };
 
 // An event: a running call has been demoted, or else is no longer a hedge.
@@ -77,9 +89,12 @@ struct Call {
   SpareReason spare_reason = SpareReason::kNone;
   uint8_t retry_count = 0;
   bool is_declinable = false;  // These two are those of the RequestBody.
-  bool is_failover = false;
+  uint8_t failover_count = 0;
+  bool is_trial = false;  // See ServiceHealth.
   FailedRun failed_run = FailedRun::kNone;
-  Time ack_time = kNever;           // When it is acknowledged, unless its reply has left by then.
+  Duration rival_time{};  // Of a trial that the lead has cancelled; see GatherStatusFrame.
+  // When it is acknowledged, unless its reply has left by then; with `rival_time`, when it ends.
+  Time ack_time = kNever;
   Time response_time;               // When the lead was last sent a response.
   Time pause_expiry = Time::min();  // Until then the gather's caller counts as paused.
   uint32_t min_announced_size = 0;  // See RequestFrame.
@@ -87,6 +102,7 @@ struct Call {
 
   // Null once the call is answered, or has left the queue because it cannot finish in time.
   Service* service = nullptr;
+  uint64_t service_key = 0;
   uint64_t call_id = 0;  // See ServiceCall.
   Duration timeout{};
   HandlerCost cost;
@@ -96,7 +112,7 @@ struct Call {
   SheddingRank shedding_rank;
   uint32_t queue_time_us = 0;  // See ReplyFrame.
   uint32_t handler_time_us = 0;
-  uint32_t optional_wait_us = 0;
+  NestedCost nested_cost;
   ErrorCode error_code = ErrorCode::kInternal;
   uint64_t checksum = 0;
   PayloadRef payload;  // The request until the answer; then the reply, or the error's message.

@@ -10,7 +10,7 @@ namespace coflow {
 namespace {
 
 // An upper bound on the encoded size of a CallProgressFrame, without its message.
-constexpr size_t kMaxErrorHeaderBytes = 18;
+constexpr size_t kMaxErrorHeaderBytes = 19;
 // The memory of a call's entries in the tables of this class and of MessageSender.
 constexpr uint64_t kCallOverheadBytes = 2048;
 // The allocator's size classes, or a container's spare capacity, add up to a quarter to a payload.
@@ -141,19 +141,21 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   if (is_relay && is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
 }
 
-bool CallServer::ShouldDecline(const RequestBody& body, Time deadline, bool is_read_late) {
-  const Result<Service*> service =
+CallVerdict CallServer::JudgeCall(const RequestFrame& frame, Time deadline, bool is_read_late) {
+  const RequestBody& body = *frame.body;
+  const Result<Service*> found =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
-  if (!service) return false;
+  if (!found) return CallVerdict::kRun;
+  Service& service = **found;
   // A host that is this far behind would also send the reply late, if there is time for another.
-  const Duration call_time = (*service)->pool.GetMeanHandlerTime() + body.usual_delay_us * 1us;
-  return (*service)->health.CheckStall() ||
-         (is_read_late && services_.now + 2 * call_time < deadline);
+  const Duration call_time = service.pool.GetMeanHandlerTime() + body.usual_delay_us * 1us;
+  if (is_read_late && services_.now + 2 * call_time < deadline) return CallVerdict::kDecline;
+  return service.health.JudgeCall(!frame.is_hedge && service.pool.HasSpareWorker());
 }
 
-void CallServer::SendDecline(HostId lead, CallKey key) {
+void CallServer::SendDecline(HostId lead, CallKey key, CallProgress progress) {
   ++services_.metrics.calls_declined;
-  transmitter_.Post(lead, CallProgressFrame{key.first, key.second, CallProgress::kDeclined});
+  transmitter_.Post(lead, CallProgressFrame{key.first, key.second, progress});
 }
 
 void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, RequestTimes times,
@@ -181,9 +183,12 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
   }
   const bool is_declinable =
       frame.body && (frame.body->declinable_targets >> target_index & 1) != 0;
-  if (is_new && is_declinable && ShouldDecline(*frame.body, deadline, is_read_late))
-    return SendDecline(lead, key);
-  const Result<Call*> started = is_new ? StartCall(frame, key, deadline, payload) : &found->second;
+  const CallVerdict verdict =
+      is_new && is_declinable ? JudgeCall(frame, deadline, is_read_late) : CallVerdict::kRun;
+  if (verdict == CallVerdict::kDecline) return SendDecline(lead, key);
+  const bool is_trial = verdict == CallVerdict::kRunAsTrial;
+  const Result<Call*> started =
+      is_new ? StartCall(frame, key, deadline, payload, is_trial) : &found->second;
   if (!started) return SendError(lead, key, started.error().code, AsBytes(started.error().message));
   Call& call = **started;
   if (frame.body) call.is_declinable = is_declinable;
@@ -205,6 +210,7 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .service_class = frame.service_class,
                 .expiry = grant_expiry};
+  if (is_trial) return SendDecline(lead, key, CallProgress::kTrial);
   // A lead that issues the body again has returned from another replica, and expects a response.
   const bool is_reissued = !is_new && frame.body && deadline - frame.time_left > call.arrival_time;
   if (!frame.is_retry && !is_reissued) return Respond(call);
@@ -249,7 +255,7 @@ void CallServer::ReportUnansweredCall(Call& call, bool is_acknowledgement) {
       1us;
   frame.is_acknowledgement = is_acknowledgement;
   call.response_time = services_.now;
-  SetAckTime(call, kNever);
+  if (call.rival_time == Duration::zero()) SetAckTime(call, kNever);
   transmitter_.Post(call.spec.lead, frame);
 }
 
@@ -263,8 +269,10 @@ void CallServer::AcknowledgeCalls() {
   while (!calls_by_ack_time_.empty() && calls_by_ack_time_.begin()->first <= services_.now) {
     Call& call = calls_.at(calls_by_ack_time_.begin()->second);
     SetAckTime(call, kNever);
-    if (call.state == CallState::kWaiting && call.is_declinable && call.service != nullptr &&
-        call.service->health.CheckStall()) {
+    if (call.rival_time > Duration::zero()) {
+      CancelCall(call, call.rival_time);
+    } else if (call.state == CallState::kWaiting && call.is_declinable && call.service != nullptr &&
+               call.service->health.CheckStall()) {
       SendDecline(call.spec.lead, call.key);
       EraseCall(call);
     } else if (call.IsUnanswered()) {
@@ -277,7 +285,7 @@ void CallServer::AcknowledgeCalls() {
 }
 
 Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time deadline,
-                                    PayloadRef& payload) {
+                                    PayloadRef& payload, bool is_trial) {
   const RequestBody& body = *frame.body;
   // The fetch of a long status is no new work, but the rest of an earlier call's answer.
   const bool is_fetch = AsText(body.service).starts_with(kStatusServicePrefix);
@@ -301,18 +309,21 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   memory_bytes_.Add(call.spec.owner_uid, kCallOverheadBytes);
   call.deadline = deadline;
   call.status = sender_.MergeStatus(key.first, frame.status);
-  call.spare_reason = frame.is_hedge ? SpareReason::kHedge : SpareReason::kNone;
+  call.spare_reason = frame.is_hedge || is_trial ? SpareReason::kHedge : SpareReason::kNone;
+  call.is_trial = is_trial;
   call.service = *service;
+  call.service_key = call.service->health.GetKey();
   ports_.GetShedder().RecordFlows(body.caller_uid, 1);
   call.call_id = ++last_call_id_;
   call.timeout = body.timeout;
   call.cost = body.cost;
   call.tree_call_count = std::min<uint32_t>(body.shard_count * body.sibling_count, kMaxShardCount);
   call.shedding_rank = body.shedding_rank;
-  call.is_failover = body.is_failover;
+  call.failover_count = body.failover_count;
   call.arrival_time = services_.now;
   // The least ack delay means this iteration, before the handler can crash the process.
-  if (body.ack_delay_us > 0) SetAckTime(call, services_.now + (body.ack_delay_us - 1) * 1us);
+  if (body.ack_delay_us > 0 && !is_trial)
+    SetAckTime(call, services_.now + (body.ack_delay_us - 1) * 1us);
   calls_by_deadline_.emplace(deadline, key);
   unanswered_calls_.emplace(deadline, call.call_id);
   if (!payload) payload = MemoryPayload::Copy(body.payload);
@@ -377,11 +388,9 @@ void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
                                    Urgency{call.deadline});
 }
 
-void CallServer::RecordNestedWait(const NestedWait& wait) {
-  const Call* running = FindRunningCall(wait.client, wait.parent_call_id);
-  if (running == nullptr) return;
-  uint32_t& wait_us = calls_.at(running->key).optional_wait_us;
-  wait_us = std::max(wait_us, static_cast<uint32_t>(wait.optional_wait / 1us));
+void CallServer::RecordNestedCost(ClientId client, uint64_t call_id, const NestedCost& cost) {
+  if (const Call* running = FindRunningCall(client, call_id))
+    calls_.at(running->key).nested_cost.Merge(cost);
 }
 
 bool CallServer::IsUnfinished(const Call& call) {
@@ -546,7 +555,8 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   if (answered_call == nullptr) return;
   Call& call = *answered_call;
   SetPayload(call, nullptr);
-  if (services_.now >= call.deadline) return FinishCall(call, CallState::kCancelled);
+  if (services_.now >= call.deadline || call.rival_time > Duration::zero())
+    return FinishCall(call, CallState::kCancelled);
   if (!answer.is_declined) call.failed_run = FailedRun::kReturned;
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) {
@@ -598,7 +608,7 @@ void CallServer::FailCall(Call& call, const Error& error) {
 void CallServer::Respond(Call& call) {
   if (call.state == CallState::kFailed) {
     SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes(),
-              call.failed_run);
+              call.failed_run, call.nested_cost.failover_count);
   } else if (call.HasReply() && call.payload->GetSize() >= call.min_announced_size) {
     SendReply(call);
   }
@@ -609,16 +619,17 @@ void CallServer::SendReply(Call& call) {
   const HostId lead = call.spec.lead;
   const Bytes bytes = call.payload->GetResidentBytes();
   call.status = sender_.MergeStatus(key, call.status);
-  const ReplyFrame frame{.key = key,
-                         .shard_index = shard_index,
-                         .status = call.status,
-                         .size = bytes.size(),
-                         .checksum = call.checksum,
-                         .handler_time_us = call.handler_time_us,
-                         .queue_time_us = call.queue_time_us,
-                         .optional_wait_us = call.optional_wait_us};
+  const ReplyFrame frame{
+      .key = key,
+      .shard_index = shard_index,
+      .status = call.status,
+      .size = bytes.size(),
+      .checksum = call.checksum,
+      .handler_time_us = call.handler_time_us,
+      .queue_time_us = call.queue_time_us,
+      .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us)};
   const size_t header_size =
-      kMaxReplyHeaderBytes + (call.optional_wait_us > 0 ? kMaxOptionalWaitBytes : 0);
+      kMaxReplyHeaderBytes + (frame.optional_wait_us > 0 ? kMaxOptionalWaitBytes : 0);
   SetState(call.state, CallState::kAnnounced);
   call.response_time = services_.now;
   const bool is_one_granted_datagram =
@@ -635,12 +646,14 @@ void CallServer::SendReply(Call& call) {
   message.Announce(call.grant);
 }
 
-void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message, FailedRun run) {
+void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message, FailedRun run,
+                           uint8_t nested_failover_count) {
   ++services_.metrics.call_errors_sent;
   const size_t size = std::min({message.size(), kMaxShardErrorBytes,
                                 transmitter_.GetMaxPlaintextSize(lead) - kMaxErrorHeaderBytes});
   CallProgressFrame frame{key.first, key.second, CallProgress::kFailed, code, message.first(size)};
   frame.run = run;
+  frame.nested_failover_count = nested_failover_count;
   transmitter_.Post(lead, frame);
 }
 
@@ -655,7 +668,7 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
     if (found == calls_.end()) continue;
     Call& call = found->second;
     if (frame.status == Status::kMissed) {
-      CancelCall(call, frame.rival_time_us * 1us);
+      HandleCancellation(call, frame.rival_time_us * 1us);
       continue;
     }
     if (frame.is_caller_paused) {
@@ -675,11 +688,26 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   }
 }
 
+void CallServer::HandleCancellation(Call& call, Duration rival_time) {
+  if (rival_time > Duration::zero() && call.is_trial && call.state == CallState::kRunning) {
+    // A trial runs on until it has shown whether it is as fast.
+    call.rival_time = rival_time;
+    return SetAckTime(call, call.arrival_time + call.queue_time_us * 1us + 1us +
+                                ServiceHealth::GetOvertakenTime(rival_time));
+  }
+  if (rival_time > Duration::zero() && call.state == CallState::kFailed &&
+      call.failed_run == FailedRun::kReturned) {
+    if (Service* service = service_table_.Find(call.service_key))
+      service->health.RecordOvertakenError();
+  }
+  CancelCall(call, rival_time);
+}
+
 void CallServer::CancelCall(Call& call, Duration rival_time) {
   if (call.IsUnanswered()) {
     ++services_.metrics.calls_cancelled;
     if (call.state == CallState::kRunning) {
-      call.service->pool.Cancel(call, rival_time);
+      call.service->pool.Cancel(call, std::max(rival_time, call.rival_time));
     } else if (call.service != nullptr) {
       call.service->queue.Remove(call);
     }

@@ -45,7 +45,7 @@ class CallServer {
   const Call* FindRunningCall(ClientId client, uint64_t call_id);
   // Proposes to the parent's lead that it demote the parent's gather too.
   void ReportNestedDemotion(NestedDemotion demotion);
-  void RecordNestedWait(const NestedWait& wait);
+  void RecordNestedCost(ClientId client, uint64_t call_id, const NestedCost& cost);
   std::vector<ParentUpdate> TakeParentUpdates() { return std::exchange(parent_updates_, {}); }
   // Frees the calls whose deadline has passed, and gives others to free workers.
   void Poll();
@@ -76,16 +76,16 @@ class CallServer {
   // `is_read_late`: see SocketHealth::RecordRequest.
   void HandleTarget(const RequestFrame& frame, size_t target_index, RequestTimes times,
                     bool is_read_late, PayloadRef& payload);
-  // Whether a new call that has another replica should go there.
-  bool ShouldDecline(const RequestBody& body, Time deadline, bool is_read_late);
-  void SendDecline(HostId lead, CallKey key);
+  // For a new call that has another replica.
+  CallVerdict JudgeCall(const RequestFrame& frame, Time deadline, bool is_read_late);
+  void SendDecline(HostId lead, CallKey key, CallProgress progress = CallProgress::kDeclined);
   void SetAckTime(Call& call, Time time);
   // Responds to the calls that have reached their ack time.
   void AcknowledgeCalls();
   // Tells the lead that the call waits or runs.
   void ReportUnansweredCall(Call& call, bool is_acknowledgement);
   Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
-                          PayloadRef& payload);
+                          PayloadRef& payload, bool is_trial);
   // Frees calls whose replies have been sent, until the table has room for `call_count` more calls
   // and `size` more bytes. Returns false if it cannot, or if the rest is for other users than
   // `uid`.
@@ -106,6 +106,8 @@ class CallServer {
   void FailCalls(const std::vector<Call*>& calls, std::string_view reason);
   void SetPayload(Call& call, PayloadRef payload);
   void FailCall(Call& call, const Error& error);
+  // The lead does not need the call. `rival_time` is that of GatherStatusFrame.
+  void HandleCancellation(Call& call, Duration rival_time);
   void CancelCall(Call& call, Duration rival_time = {});
   void EraseCall(Call& call);
   void ExpireCall(Call& call);
@@ -114,7 +116,7 @@ class CallServer {
   void RespondToRetry(Call& call);
   void SendReply(Call& call);
   void SendError(HostId lead, CallKey key, ErrorCode code, Bytes message,
-                 FailedRun run = FailedRun::kNone);
+                 FailedRun run = FailedRun::kNone, uint8_t nested_failover_count = 0);
 
   Ports& ports_;
   NodeServices& services_;

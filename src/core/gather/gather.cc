@@ -301,8 +301,9 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr) return;
   RequestPoll();
-  if (frame.progress == CallProgress::kDeclined) {
-    if (!shard->receiver) switcher_.HandleDecline(*shard, peer);
+  if (frame.progress == CallProgress::kDeclined || frame.progress == CallProgress::kTrial) {
+    if (!shard->receiver)
+      switcher_.HandleDecline(*shard, peer, frame.progress == CallProgress::kTrial);
     return;
   }
   if (frame.progress != CallProgress::kFailed) {
@@ -583,7 +584,7 @@ void Gather::RecordOutcome() {
     }
   }
   if (request_.parent_call_id != 0)
-    resources_.nested_waits.push_back({handle_.client, request_.parent_call_id, GetOptionalWait()});
+    resources_.nested_ends.push_back({handle_.client, request_.parent_call_id, GetNestedCost()});
   scheduler_.UpdateHistory();
   monitor_.UpdateModel();
   if (!is_parent_demoted_)

@@ -29,7 +29,7 @@ struct GatherResources {
   absl::btree_set<std::pair<Time, CoflowKey>> displaced_gathers;
   // For each uid, the gathers that `planned_count` counts, by deadline.
   absl::btree_map<uint32_t, absl::btree_set<std::pair<Time, CoflowKey>>> planned_gathers;
-  std::vector<NestedWait> nested_waits;
+  std::vector<NestedEnd> nested_ends;
 };
 
 class Gather final : private InboundGroup {
@@ -76,9 +76,10 @@ class Gather final : private InboundGroup {
   [[nodiscard]] uint64_t GetParentCallId() const { return request_.parent_call_id; }
   [[nodiscard]] uint32_t GetCallerUid() const { return query_.uid; }
   [[nodiscard]] uint64_t SumRequestBytes() const;
-  // For how long it, or gathers nested in its calls, have waited for replies that are not required.
-  [[nodiscard]] Duration GetOptionalWait() const {
-    return missing_required_count_ == 0 ? GetAge() - required_wait_ : Duration::zero();
+  // It includes the gathers that are nested in its calls.
+  [[nodiscard]] NestedCost GetNestedCost() const {
+    return {missing_required_count_ == 0 ? GetAge() - required_wait_ : Duration::zero(),
+            switcher_.GetFailedFailoverCount()};
   }
   [[nodiscard]] uint32_t GetShardCount() const { return table_.GetSize(); }
 

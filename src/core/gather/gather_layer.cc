@@ -27,8 +27,8 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, ServeReq
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/, AnswerRequest request) {
-  if (const Duration wait = lead_.GetOptionalWait(request.call_id); wait > Duration::zero())
-    server_.RecordNestedWait({handle.client, request.call_id, wait});
+  if (const NestedCost cost = lead_.GetNestedCost(request.call_id); cost != NestedCost{})
+    server_.RecordNestedCost(handle.client, request.call_id, cost);
   server_.HandleAnswer(handle.client, std::move(request));
   return {};
 }
@@ -101,7 +101,8 @@ bool GatherLayer::Poll() {
   for (NestedDemotion& demotion : lead_.TakeNestedDemotions()) {
     server_.ReportNestedDemotion(std::move(demotion));
   }
-  for (const NestedWait& wait : lead_.TakeNestedWaits()) server_.RecordNestedWait(wait);
+  for (const NestedEnd& end : lead_.TakeNestedEnds())
+    server_.RecordNestedCost(end.client, end.parent_call_id, end.cost);
   return needs_port_poll;
 }
 

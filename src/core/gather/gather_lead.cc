@@ -96,7 +96,7 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   request.parent_call_id = parent != nullptr ? parent->call_id : 0;
   if (parent != nullptr) request.is_hedge = parent->spare_reason == SpareReason::kHedge;
   request.sibling_count = parent != nullptr ? parent->tree_call_count : 1;
-  request.is_failover = parent != nullptr && parent->is_failover;
+  request.failover_count = parent != nullptr ? parent->failover_count : 0;
   gather_counts_.Add(uid);
   shard_counts_.Add(uid, request.shards.size());
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
@@ -122,13 +122,12 @@ void GatherLead::UpdateNestedGathers(const ParentUpdate& update) {
                 });
 }
 
-Duration GatherLead::GetOptionalWait(uint64_t parent_call_id) const {
-  Duration wait{};
+NestedCost GatherLead::GetNestedCost(uint64_t parent_call_id) const {
+  NestedCost cost;
   std::for_each(nested_gathers_.lower_bound({parent_call_id, 0}),
-                nested_gathers_.upper_bound({parent_call_id, UINT64_MAX}), [&](const auto& entry) {
-                  wait = std::max(wait, gathers_.at(entry.second)->GetOptionalWait());
-                });
-  return wait;
+                nested_gathers_.upper_bound({parent_call_id, UINT64_MAX}),
+                [&](const auto& entry) { cost.Merge(gathers_.at(entry.second)->GetNestedCost()); });
+  return cost;
 }
 
 // A full plan still takes the most urgent gathers of each user, since the port may serve them

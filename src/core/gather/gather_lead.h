@@ -34,9 +34,9 @@ class GatherLead {
   // Call it after each Poll of the ingress port. Returns true if that port needs another Poll.
   bool Poll();
 
-  std::vector<NestedWait> TakeNestedWaits() { return std::exchange(resources_.nested_waits, {}); }
-  // The longest of the running gathers that are nested in the call.
-  [[nodiscard]] Duration GetOptionalWait(uint64_t parent_call_id) const;
+  std::vector<NestedEnd> TakeNestedEnds() { return std::exchange(resources_.nested_ends, {}); }
+  // Of the running gathers that are nested in the call.
+  [[nodiscard]] NestedCost GetNestedCost(uint64_t parent_call_id) const;
 
   [[nodiscard]] size_t GetGatherCount() const { return gathers_.size(); }
   [[nodiscard]] std::optional<Time> GetLatestDeadline() const;

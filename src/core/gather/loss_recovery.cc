@@ -133,7 +133,7 @@ void LossRecovery::QueueRetry(Shard& shard) {
 void LossRecovery::RecordLoss(Shard& shard, bool is_request_lost) {
   shard.has_had_loss = true;
   if (is_request_lost && shard.is_relayed && shard.host == shard.first_host)
-    model_.selector.RecordRelayLoss(shard.GetRelay());
+    model_.selector.RecordRelayLoss(shard.GetRelay(), shard.host);
   // A retry that overtakes a slow relay proves no loss.
   if (std::exchange(shard.is_relay_bypassed, false)) return;
   has_lost_reply_ |= !is_request_lost;

@@ -17,9 +17,6 @@ uint16_t ConvertToMilliseconds(Duration time) {
 
 }  // namespace
 
-// Hosts have no rack label yet, so each counts as a rack of its own.
-OutlierTable::Rack OutlierTable::GetRack(HostId host) { return host; }
-
 bool OutlierTable::IsRecent(Time time) const { return time > services_.now - kMaxLifetime; }
 
 Duration OutlierTable::ComputeLifetime(const Entry& entry, Time time) {
@@ -114,8 +111,10 @@ void OutlierTable::MergeWitness(Entry& entry, const Evidence& evidence) {
   };
   // An outlier sees everyone else late.
   if (!counts(evidence.time) || Find({*evidence.witness})) return;
-  const Rack rack = GetRack(*evidence.witness);
-  auto* slot = std::ranges::find(entry.witnesses, rack, &Witness::rack);
+  const FailureDomains& domains = services_.options.membership->domains;
+  auto* slot = std::ranges::find_if(entry.witnesses, [&](const Witness& witness) {
+    return domains.ShareRack(witness.host, *evidence.witness);
+  });
   if (slot == entry.witnesses.end()) {
     slot = std::ranges::min_element(entry.witnesses, {}, &Witness::time);
     if (counts(slot->time)) {
@@ -127,7 +126,7 @@ void OutlierTable::MergeWitness(Entry& entry, const Evidence& evidence) {
              evidence.time < slot->time + Scale(kMaxLifetime, kOutlierConfirmationShare)) {
     return;
   }
-  *slot = {rack, evidence.time};
+  *slot = {*evidence.witness, evidence.time};
   QueueUpdate(evidence);
 }
 

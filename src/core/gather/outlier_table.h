@@ -71,9 +71,8 @@ class OutlierTable {
   Bytes EncodeFrame(HostId peer, size_t room);
 
  private:
-  using Rack = uint16_t;
   struct Witness {
-    Rack rack;
+    HostId host;
     Time time;
   };
   struct Evidence {
@@ -94,15 +93,14 @@ class OutlierTable {
     Time accusation_time = Time::min();  // Of this lead's last word.
     Duration lifetime{};
     Duration delay{};
-    // A third one makes the entry shared.
-    std::array<Witness, 2> witnesses{{{0, Time::min()}, {0, Time::min()}}};
+    // One in a third rack makes the entry shared.
+    std::array<Witness, 2> witnesses{{{kUnknownHost, Time::min()}, {kUnknownHost, Time::min()}}};
   };
   struct Update {
     Evidence evidence;
     int remaining_send_count = 0;
   };
 
-  [[nodiscard]] static Rack GetRack(HostId host);
   // Whether evidence from `time` still counts toward that of further leads or of a relapse.
   [[nodiscard]] bool IsRecent(Time time) const;
   [[nodiscard]] bool IsShared(const Entry& entry) const {

@@ -10,7 +10,7 @@ namespace {
 constexpr double kLateShare = 1e-6;
 constexpr double kNoAnswerShare = 1e-9;
 constexpr double kSilentShare = 1e-12;
-// A relay that has lost a request is avoided for this long.
+// A relay that has lost a request is avoided for its target for this long.
 constexpr Duration kRelayLossLifetime = 10s;
 
 }  // namespace
@@ -101,15 +101,22 @@ Duration ReplicaSelector::GetDelay(ServiceKey service, HostId host) const {
          outliers_.FindRecentDelay({host, service}).value_or(kNoAnswer);
 }
 
-Duration ReplicaSelector::GetRelayPenalty(HostId host) {
+Duration ReplicaSelector::GetRelayPenalty(HostId host, const HostFilter& targets) {
   if (prober_.IsSilent(host)) return 4 * kRelayLossLifetime;
   if (const std::optional<Duration> delay = outliers_.FindRecentDelay({host})) {
     return kRelayLossLifetime +
            (*delay == kNoAnswer ? 2 * kRelayLossLifetime : std::min(*delay, kRelayLossLifetime));
   }
-  const auto found = relay_loss_times_.find(host);
-  if (found == relay_loss_times_.end()) return {};
-  return std::max(found->second + kRelayLossLifetime - services_.now, Duration::zero());
+  const auto found = relay_losses_.find(host);
+  if (found == relay_losses_.end() || (found->second.targets & targets).none()) return {};
+  return std::max(found->second.expiry - services_.now, Duration::zero());
+}
+
+void ReplicaSelector::RecordRelayLoss(HostId relay, HostId target) {
+  RelayLosses& losses = relay_losses_[relay];
+  if (losses.expiry < services_.now) losses.targets.reset();
+  losses.expiry = services_.now + kRelayLossLifetime;
+  losses.targets.set(target % losses.targets.size());
 }
 
 }  // namespace coflow

@@ -6,6 +6,8 @@
 // journal/replica-choice.md and journal/outlier-table.md.
 #pragma once
 
+#include <bitset>
+
 #include "base/gather_requests.h"
 #include "core/gather/host_prober.h"
 
@@ -27,6 +29,9 @@ struct SelectionTerms {
 
 class ReplicaSelector {
  public:
+  // A superset of some hosts: each has the bit of its id, modulo the size.
+  using HostFilter = std::bitset<256>;
+
   ReplicaSelector(NodeServices& services, Peers& peers, OutlierTable& outliers, HostProber& prober)
       : services_(services), peers_(peers), outliers_(outliers), prober_(prober) {}
 
@@ -50,10 +55,10 @@ class ReplicaSelector {
   // By how much the table says that `host`, or `service` on it, is late.
   [[nodiscard]] Duration GetDelay(ServiceKey service, HostId host) const;
 
-  // The host with the least penalty is the best relay.
-  Duration GetRelayPenalty(HostId host);
-  // A request that `relay` was to forward has not arrived.
-  void RecordRelayLoss(HostId relay) { relay_loss_times_[relay] = services_.now; }
+  // The host with the least penalty is the best relay for `targets`.
+  Duration GetRelayPenalty(HostId host, const HostFilter& targets);
+  // A request that `relay` was to forward to `target` has not arrived.
+  void RecordRelayLoss(HostId relay, HostId target);
   // A restarted host drops datagrams from hosts with which it has had no handshake, and they drop
   // its datagrams.
   [[nodiscard]] bool NeedsDirectFrames(HostId host) const {
@@ -68,6 +73,10 @@ class ReplicaSelector {
     double progress = 0;  // Of its youngest entry; see Outlier.
     Duration age{};
   };
+  struct RelayLosses {
+    Time expiry = Time::min();
+    HostFilter targets;
+  };
   using Standings = absl::InlinedVector<Standing, kMaxReplicaCount>;
 
   Standing GetStanding(const SelectionTerms& terms, HostId host);
@@ -79,7 +88,7 @@ class ReplicaSelector {
   Peers& peers_;
   OutlierTable& outliers_;
   HostProber& prober_;
-  absl::flat_hash_map<HostId, Time> relay_loss_times_;
+  absl::flat_hash_map<HostId, RelayLosses> relay_losses_;
   // Indexed by a hash of the service and the gather's first shard.
   std::array<std::optional<uint32_t>, 256> next_turns_;
   uint32_t used_counter_count_ = 0;

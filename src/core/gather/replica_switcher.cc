@@ -88,12 +88,16 @@ bool ReplicaSwitcher::TryLeaveHost(Shard& shard, bool is_silent) {
   return true;
 }
 
-void ReplicaSwitcher::HandleDecline(Shard& shard, HostId host) {
+void ReplicaSwitcher::HandleDecline(Shard& shard, HostId host, bool is_trial) {
   const ReplicaSet replica = table_.GetReplicaSet(shard, host);
   if ((shard.declining_replicas & replica) != 0) return;
   shard.declining_replicas |= replica;
   shard.rejecting_replicas |= replica;
   shard.left_replicas |= replica;
+  if (is_trial) {
+    table_.RecordResponse(shard, host);
+    shard.crashed_replicas |= replica;
+  }
   if (host != shard.host) {
     shard.is_hedged = false;
     return;
@@ -110,21 +114,24 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
   const ErrorCode code = frame.error_code;
   shard.failed_replicas |= replica;
   if (frame.run == FailedRun::kCrashed) shard.crashed_replicas |= replica;
+  if (frame.run == FailedRun::kReturned) shard.crashed_replicas &= ~replica;
+  shard.nested_failover_count =
+      std::min(shard.nested_failover_count + frame.nested_failover_count, kMaxFailoverCount);
   if (!IsReplicaSpecific(code)) return false;
   if (host != shard.host) return true;
-  // In a rolling restart, the replicas that were stopping earlier have returned by now.
+  const bool has_run = frame.run != FailedRun::kNone;
+  // In a rolling restart, the replicas that were stopping earlier have returned by now. A nested
+  // gather leaves the rest of the failovers to its parent.
   if ((code == ErrorCode::kUnavailable || code == ErrorCode::kNotFound) &&
+      (!has_run || request_.parent_call_id == 0) &&
       !table_.HasReplicaOutside(shard, shard.failed_replicas) &&
       !std::exchange(shard.has_second_pass, true)) {
     shard.failed_replicas = replica | shard.crashed_replicas;
   }
   if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
-  // A call that no handler has run adds no load elsewhere, so it needs no token. Below a failover,
-  // a tier has one at most, and none once they fail, so those of a tree do not multiply.
-  const bool has_run = frame.run != FailedRun::kNone;
-  const FailoverBudget& budget = history_.GetFailoverBudget();
-  const bool has_token = request_.is_failover ? shard.failover_count == 0 && budget.IsFull()
-                                              : budget.HasToken(shard.failover_count);
+  // A call that no handler has run adds no load elsewhere, so it needs no token.
+  const int count = request_.failover_count + shard.CountFailovers();
+  const bool has_token = count < kMaxFailoverCount && history_.GetFailoverBudget().HasToken(count);
   if ((has_run && !has_token) || !TrySwitchHost(shard, shard.failed_replicas)) {
     ++services_.metrics.failovers_refused;
     return false;
@@ -155,6 +162,8 @@ void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
 }
 
 void ReplicaSwitcher::HandleError(const Shard& shard, HostId host) {
+  failed_failover_count_ =
+      std::clamp<int>(shard.CountFailovers(), failed_failover_count_, kMaxFailoverCount);
   history_.GetFailoverBudget().RecordFailure(shard.failover_count);
   CancelOtherCalls(shard, host, {});
 }
@@ -174,9 +183,14 @@ void ReplicaSwitcher::ReportLoser(const Shard& shard, HostId loser) {
 
 void ReplicaSwitcher::CancelOtherCalls(const Shard& shard, HostId host, Duration rival_time) {
   const ReplicaSet declined = shard.declining_replicas & ~shard.responding_replicas;
-  const ReplicaSet finished = shard.failed_replicas | declined | table_.GetReplicaSet(shard, host);
-  for (const HostId replica : table_.ListReplicas(shard, shard.chosen_replicas & ~finished))
-    writer_.SendCancellation({replica, shard.index}, rival_time);
+  const ReplicaSet finished = declined | table_.GetReplicaSet(shard, host);
+  for (const HostId replica : table_.ListReplicas(shard, shard.chosen_replicas & ~finished)) {
+    // A replica that has failed learns that the request was not the cause.
+    if ((table_.GetReplicaSet(shard, replica) & shard.failed_replicas) == 0 ||
+        (rival_time > Duration::zero() && peers_.HasCapability(replica, Capability::kHostHealth))) {
+      writer_.SendCancellation({replica, shard.index}, rival_time);
+    }
+  }
 }
 
 }  // namespace coflow

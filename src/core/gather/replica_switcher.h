@@ -33,8 +33,8 @@ class ReplicaSwitcher {
   bool TryLeaveHost(Shard& shard, bool is_silent);
   // `host` has returned an error. If this returns false, that is the shard's result.
   bool TryFailOver(Shard& shard, HostId host, const CallProgressFrame& frame);
-  // `host` has declined the call.
-  void HandleDecline(Shard& shard, HostId host);
+  // `host` has declined the call. With `is_trial` it runs it nevertheless.
+  void HandleDecline(Shard& shard, HostId host, bool is_trial);
 
   // Call before the reply of `host` becomes the shard's result.
   void HandleReply(const Shard& shard, HostId host);
@@ -42,6 +42,8 @@ class ReplicaSwitcher {
   void HandleError(const Shard& shard, HostId host);
 
   [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
+  // The most failovers, in all tiers, of a shard that has failed in the end.
+  [[nodiscard]] uint8_t GetFailedFailoverCount() const { return failed_failover_count_; }
   // The calls that another replica has answered in under half of their time.
   [[nodiscard]] uint32_t GetOvertakenCount() const { return overtaken_count_; }
 
@@ -65,6 +67,7 @@ class ReplicaSwitcher {
   uint32_t hedge_count_ = 0;
   uint32_t move_count_ = 0;
   uint32_t overtaken_count_ = 0;
+  uint8_t failed_failover_count_ = 0;
 };
 
 }  // namespace coflow

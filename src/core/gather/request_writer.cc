@@ -32,7 +32,7 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
             .shard_count = table.GetSize(),
             .sibling_count = request.sibling_count,
             .shedding_rank = request.shedding_rank.value_or(SheddingRank{}),
-            .is_failover = request.is_failover} {
+            .failover_count = request.failover_count} {
   const uint32_t shard_count = table.GetSize();
   uint64_t upload_size = 0;
   for (const PayloadRef& payload : request.requests) {
@@ -72,10 +72,13 @@ size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
 // A slow relay would delay its whole group, and the lead gains nothing by relaying for itself.
 HostId RequestWriter::ChooseRelay(const TargetList& targets) {
   if (targets.front().host == targets.back().host) return targets.front().host;
+  ReplicaSelector::HostFilter hosts;
+  for (const CallTarget& target : targets) hosts.set(target.host % hosts.size());
   return std::ranges::min(targets, {},
                           [&](const CallTarget& target) {
-                            return target.host == id_.lead ? Duration::max()
-                                                           : selector_.GetRelayPenalty(target.host);
+                            return target.host == id_.lead
+                                       ? Duration::max()
+                                       : selector_.GetRelayPenalty(target.host, hosts);
                           })
       .host;
 }
@@ -96,7 +99,7 @@ RequestBody& RequestWriter::AddBody(RequestFrame& frame) const {
   body.payload = GetPayload(frame.targets.front().shard_index)->GetResidentBytes();
   for (size_t index = 0; table_.HasReplicas() && index < frame.targets.size(); ++index) {
     const Shard& shard = table_.GetShards()[frame.targets[index].shard_index];
-    body.declinable_targets |= uint64_t{table_.HasHealthyAlternative(shard)} << index;
+    body.declinable_targets |= uint64_t{table_.IsDeclinable(shard)} << index;
   }
   return body;
 }
@@ -139,7 +142,7 @@ void RequestWriter::SendRetry(Shard& shard, const ReplyGrant& grant) {
   if (shard.needs_body || GetPayload(shard.index)->GetSize() <=
                               router_.GetMaxInlineSize(shard.host, 1, body_.service.size())) {
     RequestBody& body = AddBody(frame);
-    body.is_failover |= shard.failover_count > 0;
+    body.failover_count = std::min(body.failover_count + shard.CountFailovers(), kMaxFailoverCount);
     if (shard.crashed_replicas != 0) body.ack_delay_us = kImmediateAckDelayUs;
     if ((shard.declining_replicas & table_.GetReplicaSet(shard, shard.host)) != 0)
       body.declinable_targets = 0;

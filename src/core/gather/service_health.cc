@@ -6,10 +6,18 @@ namespace coflow {
 namespace {
 
 constexpr const GatherTuning::Health& kHealth = kGatherTuning.health;
-// The longest gap is remembered for about this many calls.
-constexpr int kGapWindow = 256;
 
 }  // namespace
+
+CallVerdict ServiceHealth::JudgeCall(bool can_run_trial) {
+  using enum CallVerdict;
+  if (CheckStall()) return kDecline;
+  if (!IsFaulty()) return can_run_trial && suspicion_ == Suspicion::kSuspected ? kRunAsTrial : kRun;
+  declines_until_trial_ = std::max(declines_until_trial_ - 1, 0);
+  if (declines_until_trial_ > 0 || !can_run_trial) return kDecline;
+  declines_until_trial_ = kHealth.lateness_window;
+  return kRunAsTrial;
+}
 
 void ServiceHealth::RecordSaturation(Duration expected_time) {
   if (busy_time_) return;
@@ -17,16 +25,21 @@ void ServiceHealth::RecordSaturation(Duration expected_time) {
   expected_time_ = expected_time;
 }
 
-void ServiceHealth::RecordRelease(Duration handler_time, bool is_saturated) {
-  if (max_gap_) {
-    // A stall must not hide the next one.
+bool ServiceHealth::RecordRelease(Time start_time, Duration handler_time, bool was_cancelled,
+                                  bool is_saturated) {
+  if (IsStalled()) stall_end_time_ = services_.now;
+  const bool is_overtaken = was_cancelled && start_time <= overtaken_time_;
+  if (!is_overtaken) {
+    // A stall that no other replica has shown to be a fault may be the service's new pace.
     const Duration gap =
         std::min(services_.now - busy_time_.value_or(services_.now), ComputeStallTimeout());
-    max_gap_ = std::max(*max_gap_ - *max_gap_ / kGapWindow, gap);
-  } else {
-    max_gap_ = handler_time;
+    max_gap_ = max_gap_
+                   ? std::max(*max_gap_ - *max_gap_ / kGatherTuning.history.latency_window, gap)
+                   : handler_time;
   }
   busy_time_ = is_saturated ? std::optional(services_.now) : std::nullopt;
+  last_run_time_ = handler_time;
+  return !is_overtaken && start_time >= stall_end_time_;
 }
 
 Duration ServiceHealth::ComputeStallTimeout() const {
@@ -44,20 +57,47 @@ bool ServiceHealth::CheckStall() {
   return true;
 }
 
-void ServiceHealth::RecordAnswer(Duration run_time, bool was_cancelled) {
-  last_run_time_ = run_time;
-  // A call as slow as the last overtaken one may only have lacked a hedge.
-  if (!was_cancelled && run_time < overtaken_time_)
+void ServiceHealth::RecordReply(Duration run_time, bool is_trial) {
+  suspicion_ = Suspicion::kNone;
+  if (is_trial) {
+    overtaken_share_ /= 2;
+    declines_until_trial_ = 0;
+  } else if (run_time < overtaken_run_time_) {
+    // A call as slow as the last overtaken one may only have lacked a hedge.
     overtaken_share_ -= overtaken_share_ / kHealth.lateness_window;
+  }
 }
 
-bool ServiceHealth::RecordRivalAnswer(Duration run_time, Duration rival_time) {
-  if (run_time < 2 * rival_time + kGatherTuning.recovery.min_response_timeout) return false;
-  overtaken_time_ = run_time;
-  overtaken_share_ += (1 - overtaken_share_) / kHealth.lateness_window;
-  if (overtaken_share_ > kHealth.max_late_share)
-    outliers_.ReportSelf(key_, std::max(run_time, last_run_time_) - rival_time);
-  return true;
+void ServiceHealth::RecordFailure(Duration run_time, Duration timeout, bool is_trial) {
+  if (2 * run_time < timeout || suspicion_ == Suspicion::kCleared) return;
+  // A trial that fails after a reply was only an expensive call.
+  if (!is_trial) {
+    suspicion_ = Suspicion::kSuspected;
+  } else if (suspicion_ == Suspicion::kSuspected) {
+    suspicion_ = Suspicion::kCleared;
+  }
+}
+
+Duration ServiceHealth::GetOvertakenTime(Duration rival_time) {
+  return 2 * rival_time + kGatherTuning.recovery.min_response_timeout;
+}
+
+void ServiceHealth::RecordOvertakenCall(Duration run_time, Duration rival_time) {
+  overtaken_time_ = services_.now;
+  RecordOvertaken(run_time, std::max(std::max(run_time, last_run_time_) - rival_time,
+                                     kGatherTuning.recovery.min_response_timeout));
+}
+
+void ServiceHealth::RecordOvertakenError() { RecordOvertaken(Duration::max(), kNoAnswer); }
+
+void ServiceHealth::RecordOvertaken(Duration run_time, Duration delay) {
+  overtaken_run_time_ = run_time;
+  declines_until_trial_ =
+      IsFaulty() && declines_until_trial_ > 0 ? declines_until_trial_ : kHealth.lateness_window;
+  // Two trials suffice for a return, however long the fault has lasted.
+  overtaken_share_ = std::min(overtaken_share_ + (1 - overtaken_share_) / kHealth.lateness_window,
+                              4 * kHealth.max_late_share);
+  if (IsFaulty()) outliers_.ReportSelf(key_, delay);
 }
 
 }  // namespace coflow

@@ -38,6 +38,7 @@ Result<> ServiceTable::Register(RequestHandle handle, uint32_t uid, ServeRequest
           .first;
   if (ended_services_.erase(key) > 0) outliers_.ReportRestart(key);
   Service& service = position->second->second;
+  services_by_key_[key] = &service;
   service.pool.Register(handle, std::move(request));
   service.RequestPoll();
   return {};
@@ -82,7 +83,8 @@ std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint6
     if (service.pool.HasRegistrations()) continue;
     std::erase(changed_services_, &service);
     if (ended_services_.size() == kMaxRegistrationsPerUser) ended_services_.clear();
-    ended_services_.insert(ComputeServiceKey(entry->first.first, entry->first.second));
+    ended_services_.insert(service.health.GetKey());
+    services_by_key_.erase(service.health.GetKey());
     services_by_name_.erase(entry);
   }
   registrations_.erase(registrations.begin(), registrations.end());
@@ -115,6 +117,11 @@ Result<Service*> ServiceTable::Authorize(ServiceNameView name, uint32_t caller_u
                      name.second, name.first, host);
   }
   return &found->second;
+}
+
+Service* ServiceTable::Find(ServiceKey key) {
+  const auto found = services_by_key_.find(key);
+  return found == services_by_key_.end() ? nullptr : found->second;
 }
 
 Service* ServiceTable::FindServiceOfCall(ClientId client, uint64_t call_id) {

@@ -1,6 +1,7 @@
 // The services that local clients have registered, and who may call them.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
@@ -48,6 +49,8 @@ class ServiceTable {
                                 absl::FunctionRef<void(Call&)> on_requeue);
   // Fails unless the service has workers and `caller_uid` may call it.
   Result<Service*> Authorize(ServiceNameView name, uint32_t caller_uid);
+  // Null unless the service has a registration.
+  Service* Find(ServiceKey key);
 
   // These pass a message of `client` to the service whose call it concerns; see WorkerPool.
   // Null unless `client` has been given the call, and has not answered it.
@@ -79,6 +82,7 @@ class ServiceTable {
   absl::flat_hash_set<ServiceKey> ended_services_;  // They start slowly if they return.
   std::vector<Service*> changed_services_;
   ServiceMap services_by_name_;
+  absl::flat_hash_map<ServiceKey, Service*> services_by_key_;
   RegistrationMap registrations_;  // By client and request id.
 };
 

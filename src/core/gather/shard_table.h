@@ -49,6 +49,7 @@ struct Shard {
   [[nodiscard]] bool HasResponded(ReplicaSet replica) const {
     return ((responding_replicas | failed_replicas | declining_replicas) & replica) != 0;
   }
+  [[nodiscard]] int CountFailovers() const { return failover_count + nested_failover_count; }
   // `host` has been heard, or has been replaced.
   void EndSilence() {
     timeout_count = 0;
@@ -78,7 +79,8 @@ struct Shard {
   ReplicaSet crashed_replicas = 0;     // Those that it may have killed or stalled.
   HostId hedge_host = kUnknownHost;
   bool is_hedged = false;
-  uint8_t failover_count = 0;      // After handlers' errors.
+  uint8_t failover_count = 0;         // After handlers' errors.
+  uint8_t nested_failover_count = 0;  // Of the gathers that were nested in its failed calls.
   bool has_had_loss = false;       // A retry has proven one, so its lateness is no fault of a host.
   bool is_relay_bypassed = false;  // It was asked directly, because its group was silent.
   bool expects_ack = false;        // `host` and its relay know RequestBody::ack_delay_us.
@@ -175,6 +177,11 @@ class ShardTable {
   [[nodiscard]] bool IsOnOutlier(const Shard& shard) const { return IsAvoided(shard.host); }
   // Whether another replica is no outlier, and has neither failed nor rejected the call.
   [[nodiscard]] bool HasHealthyAlternative(const Shard& shard) const;
+  // The same, unless the shard's host is an outlier that the others lack the capacity to replace.
+  [[nodiscard]] bool IsDeclinable(const Shard& shard) const {
+    return HasHealthyAlternative(shard) &&
+           (!selector_.IsOutlier(terms_.service, shard.host) || IsOnOutlier(shard));
+  }
   // By how much the shard's host is known to be late.
   [[nodiscard]] Duration GetHostDelay(const Shard& shard) const {
     return selector_.GetDelay(terms_.service, shard.host);

@@ -155,11 +155,20 @@ void WorkerPool::Cancel(const Call& call, Duration rival_time) {
   Delivery& delivery = found->second;
   services_.environment.SendReply(delivery.registration->handle, CallCancelled{call.call_id});
   delivery.call = nullptr;
-  if (rival_time > Duration::zero() &&
-      !health_.RecordRivalAnswer(services_.now - delivery.time, rival_time)) {
+  if (!JudgeRun(call, services_.now - delivery.time, rival_time, services_.now >= call.deadline))
     delivery.rival_time = rival_time;
-  }
   if (!delivery.holds_worker) deliveries_.erase(found);
+}
+
+bool WorkerPool::JudgeRun(const Call& call, Duration run_time, Duration rival_time,
+                          bool has_failed) {
+  if (rival_time == Duration::zero()) {
+    if (has_failed) health_.RecordFailure(run_time, call.timeout, call.is_trial);
+    return has_failed;
+  }
+  if (!has_failed && run_time < ServiceHealth::GetOvertakenTime(rival_time)) return false;
+  health_.RecordOvertakenCall(run_time, rival_time);
+  return true;
 }
 
 bool WorkerPool::HasDelivered(ClientId client, uint64_t call_id) const {
@@ -175,11 +184,12 @@ const Call* WorkerPool::FindCall(uint64_t call_id) const {
 void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative) {
   delivery.holds_worker = false;
   --delivery.registration->held_count;
-  health_.RecordRelease(handler_time, CountBusyWorkers() == worker_count_);
+  const bool is_healthy = health_.RecordRelease(
+      delivery.time, handler_time, delivery.call == nullptr, CountBusyWorkers() == worker_count_);
   user_loads_.NoteQuery(delivery.uid, {}, handler_time / std::max(worker_count_, 1U), 0);
   handler_seconds_.AddValue(handler_time / 1.0s);
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
-  if (!is_representative && handler_time <= delivery.expected_time) return;
+  if (!is_healthy || (!is_representative && handler_time <= delivery.expected_time)) return;
   model_.AddSample(delivery.cost, delivery.timeout, handler_time);
   sample_count_ = std::min(sample_count_ + 1, 4 * kGatherTuning.pool.mean_window);
   mean_handler_time_ += (handler_time - mean_handler_time_) / sample_count_;
@@ -207,14 +217,19 @@ Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
   Call* const call = delivery.call;
   const Time start_time = std::clamp(answer.start_time, delivery.time, services_.now);
   const Time end_time = std::clamp(answer.end_time, start_time, services_.now);
-  if (call != nullptr) call->handler_time_us = (end_time - start_time) / 1us;
-  health_.RecordAnswer(end_time - start_time, /*was_cancelled=*/call == nullptr);
-  if (delivery.rival_time > Duration::zero())
-    health_.RecordRivalAnswer(end_time - start_time, delivery.rival_time);
+  const Duration run_time = end_time - start_time;
+  if (call != nullptr) {
+    call->handler_time_us = run_time / 1us;
+    if (!JudgeRun(*call, run_time, call->rival_time, !answer.result || end_time >= call->deadline))
+      health_.RecordReply(run_time, call->is_trial);
+  } else if (delivery.rival_time > Duration::zero() &&
+             run_time >= ServiceHealth::GetOvertakenTime(delivery.rival_time)) {
+    health_.RecordOvertakenCall(run_time, delivery.rival_time);
+  }
   if (delivery.holds_worker) {
     mean_answer_delay_ +=
         (services_.now - end_time - mean_answer_delay_) / kGatherTuning.pool.mean_window;
-    ReleaseWorker(delivery, end_time - start_time, call != nullptr && answer.result);
+    ReleaseWorker(delivery, run_time, call != nullptr && answer.result);
   }
   deliveries_.erase(found);
   return call;

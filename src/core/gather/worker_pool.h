@@ -86,6 +86,9 @@ class WorkerPool {
   [[nodiscard]] uint32_t CountBusyWorkers() const;
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
   void AnnounceAccessList();
+  // Tells ServiceHealth how `call` has ended after `run_time`. Returns false if that is too short
+  // for a comparison with `rival_time`.
+  bool JudgeRun(const Call& call, Duration run_time, Duration rival_time, bool has_failed);
   void ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative);
 
   NodeServices& services_;

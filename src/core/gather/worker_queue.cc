@@ -97,7 +97,7 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
     Remove(call);
     // A first call that finds a free worker always starts, so a wrong prediction corrects itself.
     const Duration time_left = call.deadline - services_.now;
-    if (call.spare_reason == SpareReason::kHedge
+    if (call.spare_reason == SpareReason::kHedge && !call.is_trial
             ? entry.time.mean < time_left
             : call.call_id > newest_polled_call_id_ || entry.time.low < time_left) {
       pool_.Deliver(call, entry.time.mean);
