@@ -1,6 +1,6 @@
 # K1000: Of four hosts with one down, a replaced disk stops the two intact ones
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the [check with an operator](operator-check.md). Release 0.6.0 does not have it, because it counted the empty disk's vote.
@@ -11,6 +11,6 @@ complete no stored coflow and ask for `coflow recover`. They still deliver their
 **Cause.** `ChooseVoters` keeps a lost witness that no host can replace. Only one of the three witnesses then has a vote, and the change that would add
 the new directory needs two.
 
-**Remedy.** Start the first host, or run `coflow recover`, which quarantines nothing on a host that has kept running.
+**Fix.** A lost witness leaves the set if the two others respond. The three running hosts then have the quorums of a cluster of three.
 
-**Tests.** Script: `history/four_hosts_stop_after_disk_replacement`.
+**Tests.** `QuorumTest.ReplacedDiskStopsNoneOfFourHostsWithOneDown`. Script: `history/four_hosts_stop_after_disk_replacement`.

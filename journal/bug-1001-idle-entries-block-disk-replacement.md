@@ -1,6 +1,6 @@
 # K1001: Listed hosts that do not run block the replacement of a disk
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the [check with an operator](operator-check.md). Release 0.6.0 does not have it.
@@ -11,6 +11,6 @@ entry suffices, and the intact daemon stops committing too.
 
 **Cause.** A new directory needs responses from more than half of its 31 nearest hosts, which may know of a `recover`. Nothing tells it that a silent entry has no data directory.
 
-**Remedy.** As the error says: start those hosts, or delete their entries until the host has caught up.
+**Fix.** It now needs only the [registrars](registrars.md) that its set records, which have all responded with a data directory.
 
-**Tests.** Script: `history/idle_entries_block_disk_replacement`.
+**Tests.** `QuorumTest.ListedHostsThatHaveNeverRunDelayNoDiskReplacement`. Script: `history/idle_entries_block_disk_replacement`.

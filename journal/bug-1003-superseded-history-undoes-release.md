@@ -1,6 +1,6 @@
 # K1003: After a `recover` and a lost disk, hosts that return with the old history undo a release
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the [check with an operator](operator-check.md). Release 0.6.0 has no `recover`; it undoes releases in the similar cases of K2 and K903.
@@ -17,9 +17,9 @@ heard of the recovery. `Read` delivers the released flow with the status `comple
 **Cause.** `recover` stores its set on half of the registrars, and a new directory asks more than half of them. The two groups overlap only while the listed
 hosts and their disks stay the same. In the third order no host has any evidence.
 
-**Remedy.** Erase the data directory of a host that `recover` has left out before it starts again. It is also safe once that host has run beside the recovered one.
+**Fix.** The set records the [registrars](registrars.md) with their directories, so neither the cluster file nor an emptied disk changes who must respond. Each order now ends in
+`unavailable`, which names the missing hosts and `coflow recover`. The same holds if the old voters were only partitioned.
 
-**A possible fix.** A new directory could wait for every registrar, or quarantine its flows, if each responding witness has restarted since its last contact with the owner.
-That needs a new field, does not cover old voters that were only partitioned, and needs an operator after a power loss of the cluster with one lost disk and one dead host.
+**Limit.** A `recover` that lacks half of the registrars needs them in `removed_host_ids`. If it needed that for two or more, or reached none, and they return with their directories, no host may have any evidence. The fault model states that.
 
-**Tests.** Script: `history/superseded_history_undoes_release`, for the first order.
+**Tests.** `SupersededHistoryTest`. Script: `history/superseded_history_undoes_release`, which runs the three orders with voters that are down and with partitioned ones.

@@ -46,7 +46,7 @@ releases of the new history. So either `recover` or that owner must hear from mo
 | `recover` stores its first set on half of all hosts, and a new directory asks most of them | A disk replacement would wait for a thousand handshakes. |
 | **The same on the 31 nearest hosts** | Chosen. A restart waits for nobody else, and in a cluster of up to eight hosts these are the voters. |
 
-The price: once half of those hosts are down, a replaced disk waits until they return or leave the cluster file, although its set has moved to running hosts. Release 0.6.0 served such a host.
+[Recorded registrars](registrars.md) have since replaced this. Its price: once half of those hosts are down, a replaced disk waits until they return or leave the cluster file, although its set has moved to running hosts. Release 0.6.0 served such a host.
 `WitnessChangeTest.FlowsOutliveSixWitnessesThatAreLostInTurn` shows that. The overlap of the two quorums is exact only while the 31 hosts stay the same and have data directories. An owner that returns with the
 directory that it had before the recovery, moved back and not copied, is not covered either. It equals an undeclared rollback.
 

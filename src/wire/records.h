@@ -151,6 +151,7 @@ struct ReplicaRecord {
     SerializeTrailingFields(codec, witnesses.superseded);
     witnesses.SerializeDirectories(codec);
     SerializeTrailingFields(codec, directory_salt, has_conflict);
+    witnesses.SerializeRegistrars(codec);
   }
 };
 

@@ -14,6 +14,7 @@ namespace coflow {
 inline constexpr size_t kMaxFactBytes = 420;
 inline constexpr size_t kWitnessCount = 3;
 inline constexpr size_t kSpareCount = 4;
+inline constexpr size_t kRegistrarCount = 13;
 
 // A time that survives a restart of the node, but not a reboot of the host with that clock.
 struct ClockTime {
@@ -100,6 +101,22 @@ struct HostDirectory {
   }
 };
 
+// A set with two whole lists of these fits the smallest path MTU.
+struct Registrar {
+  static constexpr uint32_t kDirectoryMask = (1 << 28) - 1;
+
+  HostId host = kUnknownHost;
+  uint32_t directory_bits = 0;  // Its directory id, masked.
+
+  bool operator==(const Registrar&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(host, directory_bits);
+    codec.Require(directory_bits <= kDirectoryMask);
+  }
+};
+
 // The hosts that vote on an owner's witness set. The witnesses also keep its facts.
 struct Voters {
   std::vector<HostId> witnesses;
@@ -107,6 +124,9 @@ struct Voters {
   // Of the owner and of those hosts; see FactTable::GetDirectoryId. Release 0.6.0 records none, and
   // reports none of its own. A message has these in its trailing fields.
   std::vector<HostDirectory> directories;
+  // The directories that `coflow recover` must tell; see core/replication/registrars.h. A message
+  // has these in its trailing fields.
+  std::vector<Registrar> registrars;
 
   bool operator==(const Voters&) const = default;
 
@@ -148,8 +168,13 @@ struct WitnessSet {
   [[nodiscard]] bool HasDirectories() const {
     return !current.directories.empty() || (next && !next->directories.empty());
   }
+  [[nodiscard]] bool HasRegistrars() const {
+    return !current.registrars.empty() || (next && !next->registrars.empty());
+  }
   // Whether the set has any of the trailing fields.
-  [[nodiscard]] bool HasExtensions() const { return HasDirectories() || !superseded.ids.empty(); }
+  [[nodiscard]] bool HasExtensions() const {
+    return HasDirectories() || HasRegistrars() || !superseded.ids.empty();
+  }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -161,6 +186,16 @@ struct WitnessSet {
       if (voters == nullptr) continue;
       SerializeTrailingFields(codec, voters->directories);
       codec.Require(voters->directories.size() <= 1 + kWitnessCount + kSpareCount);
+    }
+  }
+  // These are the last fields of a message.
+  template <typename Codec>
+  void SerializeRegistrars(Codec& codec) {
+    if (!Codec::kIsDecoder && !HasRegistrars()) return;
+    for (Voters* voters : {&current, next ? &*next : nullptr}) {
+      if (voters == nullptr) continue;
+      SerializeTrailingFields(codec, voters->registrars);
+      codec.Require(voters->registrars.size() <= kRegistrarCount);
     }
   }
 };
@@ -199,6 +234,7 @@ struct WitnessOpenFrame {
     if (!Codec::kIsDecoder && !witnesses.HasExtensions()) return;
     SerializeTrailingFields(codec, witnesses.superseded);
     witnesses.SerializeDirectories(codec);
+    witnesses.SerializeRegistrars(codec);
   }
 };
 
@@ -236,6 +272,7 @@ struct WitnessStateFrame {
     SerializeTrailingFields(codec, reserved_count);
     SerializeTrailingFields(codec, Fixed64{directory_id});
     witnesses.SerializeDirectories(codec);
+    witnesses.SerializeRegistrars(codec);
   }
 };
 

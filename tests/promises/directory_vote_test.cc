@@ -272,18 +272,18 @@ TEST_F(DirectoryVoteTest, RecoverNeedsHalfOfTheNearestHosts) {
   ExpectQuarantine(coflow);
 }
 
-// Hosts 1 to 4 are a quorum of the earlier history, and know of no other.
-// The file omits hosts 1 and 2 during the recovery, so they still hold the earlier history.
+// Hosts 1 to 4 are wrongly declared removed, beyond the registrars' margin, so they still hold the
+// earlier history.
 TEST_F(DirectoryVoteTest, HostThatHasResumedASupersededHistoryUndoesNoRelease) {
-  StartCluster(4);
+  StartCluster(6);
   const Coflow coflow = StoreCoflow();
-  cluster->GetFabric().Partition({1, 2});
-  cluster->OmitMembersAt(0, {1, 2});
+  cluster->GetFabric().Partition({1, 2, 3, 4});
+  cluster->OmitMembersAt(0, {1, 2, 3, 4}, /*is_declared=*/true);
   cluster->RunFor(5s);
   ASSERT_TRUE(RecoverHistory(0));
   cluster->RunFor(1s);
   cluster->GetFabric().HealPartitions();
-  cluster->GetFabric().Partition({3});
+  cluster->GetFabric().Partition({5});
   cluster->OmitMembersAt(0, {});
   Restart(0, /*wipe_disk=*/true);
   cluster->RunFor(5s);
@@ -299,6 +299,7 @@ TEST_F(DirectoryVoteTest, HostThatHasResumedASupersededHistoryUndoesNoRelease) {
               testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
 }
 
+// Hosts 1 to 4 are a quorum of the earlier history, and know of no other.
 TEST_F(DirectoryVoteTest, RecoveredHostThatLosesItsDiskAgainUndoesNoRelease) {
   for (const size_t host_count : {10, 40}) {
     SCOPED_TRACE(host_count);
@@ -315,8 +316,7 @@ TEST_F(DirectoryVoteTest, RecoveredHostThatLosesItsDiskAgainUndoesNoRelease) {
     StartHosts({1, 2, 3, 4});
     RestoreFiles(backup);
     cluster->RunFor(40s);
-    ExpectUnavailableRead(coflow, "may know of a `coflow recover`");
-    ExpectUnavailableRead(coflow, "only if host 0 has never been recovered");
+    ExpectUnavailableRead(coflow, "cannot rule out an earlier `coflow recover`: host 5 does not");
     cluster->GetFabric().HealPartitions();
     cluster->RunFor(1s);
     EXPECT_THAT(GetReadError(coflow),

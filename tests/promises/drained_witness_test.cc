@@ -79,6 +79,8 @@ TEST_F(DrainedWitnessTest, UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery) {
   GetHost(2).SetDraining(false);
   EXPECT_NE(GetError(LaunchCoflow().sends[0]), std::nullopt);
   EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
+  ASSERT_FALSE(RecoverHistory(0));
+  cluster->SetMembers({1}, false);
   ASSERT_TRUE(RecoverHistory(0));
   EXPECT_EQ(GetError(LaunchLocalFlow().sends[0]), std::nullopt);
   EXPECT_TRUE(IsReadable(coflow));

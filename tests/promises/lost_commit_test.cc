@@ -124,9 +124,8 @@ TEST_F(LostCommitTest, LeadWithTwoReplacedWitnessesDoesNotMissARunningCoflow) {
     LoseHost(2);
     StartHosts({0, 1, 2});
     cluster->RunFor(3s);
-    EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
-    for (const HostId host : {3, 0}) ASSERT_TRUE(RecoverHistory(host, /*assume_current=*/true));
-    EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), ErrorCode::kOutcomeUnknown);
+    EXPECT_EQ(GetHistoryState(), HistoryState::kReady);
+    EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
     EXPECT_TRUE(IsReadable(StoreCoflow()));
   }
 }

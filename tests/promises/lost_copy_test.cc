@@ -75,7 +75,7 @@ TEST_F(LostCopyTest, FirstCopiesOfLocalFlowsDoNotDelayARepair) {
   LoseDisk(kHolderHost);
   WaitForRepair(kReceiverHost, 15s);
   ASSERT_FALSE(bulk.watch->is_finished);
-  ExpectFlowsAfterDiskLoss(kReceiverHost);
+  ExpectFlowsAfterRecovery();
 }
 
 TEST_F(LostCopyTest, BlobThatCannotBeOpenedIsRebuilt) {

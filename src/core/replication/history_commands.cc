@@ -6,6 +6,20 @@ namespace coflow {
 namespace {
 
 constexpr Duration kCommandPollInterval = 10ms;
+constexpr std::string_view kRemovalRemedy =
+    "move those that are lost for good to removed_host_ids, and then erase their data directories "
+    "before they ever start again";
+
+// Of each side of each set from which a new directory could otherwise go on.
+std::vector<Registrars> ListRegistrarLists(const WitnessSearch& search) {
+  std::vector<Registrars> lists;
+  for (const auto& [history, set] : search.GetSets()) {
+    if (search.IsSuperseded(history)) continue;
+    lists.push_back(set.current.registrars);
+    if (set.next) lists.push_back(set.next->registrars);
+  }
+  return lists;
+}
 
 }  // namespace
 
@@ -159,17 +173,30 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
         "run `coflow recover` again",
         host);
   }
-  const std::vector<HostId> registrars = ListRegistrars(*services_.options.membership, host);
-  if (!HasQuorum(Quorum::kWrite, registrars,
+  // Without its own directory, this host may have found only outdated sets.
+  const Membership& membership = *services_.options.membership;
+  const std::vector<HostId> nearest_hosts =
+      ListNearestHosts(membership, host, kRegistrarCount, [](HostId /*other*/) { return true; });
+  if (!HasQuorum(Quorum::kWrite, nearest_hosts,
                  [&](HostId other) { return search.HasResponded(other); })) {
     return MakeError(ErrorCode::kUnavailable,
-                     "half of the {} hosts nearest to host {} must record its new history; start "
-                     "the silent hosts (such as hosts {}), or remove them from the cluster file if "
-                     "they are lost for good",
-                     registrars.size(), host, fmt::join(search.ListSilentHosts(), ", "));
+                     "half of the {} hosts nearest to host {} must respond; start the silent hosts "
+                     "(such as hosts {}), or {}",
+                     nearest_hosts.size(), host, fmt::join(search.ListSilentHosts(), ", "),
+                     kRemovalRemedy);
   }
   if (search.ChooseFirstVoters().witnesses.empty() && !services_.options.allow_single_copy)
     return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));
+  for (const Registrars& registrars : ListRegistrarLists(search)) {
+    const std::vector<HostId> hosts = ListRegistrarsMissingForRecovery(
+        registrars, membership,
+        [&](const Registrar& registrar) { return search.HasStore(registrar.host); });
+    if (hosts.empty()) continue;
+    return MakeError(ErrorCode::kUnavailable,
+                     "more of hosts {} must record the new history of host {}; start them with a "
+                     "data directory, which may be empty, or {}",
+                     fmt::join(hosts, ", "), host, kRemovalRemedy);
+  }
   return {};
 }
 
@@ -238,7 +265,8 @@ void HistoryCommands::StartHistory(const WitnessSearch& search) {
   if (group_.GetWitnessSet().Exists()) add_id(group_.GetWitnessSet().GetHistory());
   for (const auto& [id, set] : search.GetSets()) add_id(id);
   for (const auto& [id, set] : search.GetSets()) std::ranges::for_each(set.superseded.ids, add_id);
-  group_.StartRecoveredHistory({std::move(ids)});
+  const std::vector<Registrars> lists = ListRegistrarLists(search);
+  group_.StartRecoveredHistory({std::move(ids)}, lists.empty() ? Registrars{} : lists.back());
   delegate_.HandleRecoveredHistory();
   step_ = Step::kCatchingUp;
   step_time_ = services_.now;

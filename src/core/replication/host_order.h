@@ -41,12 +41,4 @@ inline std::vector<HostId> ListNearestHosts(const Membership& membership, HostId
   return hosts;
 }
 
-// A write quorum of these hosts stores the first set of a recovered history, and an owner with a
-// new directory needs responses from a read quorum of them. So it cannot miss that history,
-// although the voters of the superseded one may have returned without knowing of it.
-inline std::vector<HostId> ListRegistrars(const Membership& membership, HostId owner) {
-  constexpr size_t kRegistrarCount = 31;
-  return ListNearestHosts(membership, owner, kRegistrarCount, [](HostId /*host*/) { return true; });
-}
-
 }  // namespace coflow

@@ -21,7 +21,8 @@ uint64_t GetClockEpoch(const NodeOptions& options, HistoryId history) {
 
 }  // namespace
 
-void WitnessGroup::Start() {
+void WitnessGroup::Start(HostId former_deputy) {
+  former_deputy_ = former_deputy;
   former_witnesses_ = table_.GetWitnesses().current.witnesses;
   table_.DiscardUnreadableFacts();
   coordination_.ballot.coordinator_id = services_.random();
@@ -33,7 +34,7 @@ void WitnessGroup::Start() {
 void WitnessGroup::StartSearch() {
   search_.emplace(services_, coordination_.transmitter, coordination_.owner, table_.GetWitnesses(),
                   [this] { ScheduleUpdate(); });
-  for (const HostId host : ListVoters(GetWitnessSet())) search_->QueryHost(host);
+  search_->QueryMembers(GetWitnessSet());
 }
 
 bool WitnessGroup::FinishSearch() {
@@ -50,9 +51,7 @@ bool WitnessGroup::FinishSearch() {
   if (set != nullptr) {
     const bool is_new_set = std::exchange(coordination_.witnesses, *set).version != set->version;
     target_ = set->next.value_or(set->current);
-    if (is_new_set) {
-      for (const HostId host : ListVoters(*set)) search.QueryHost(host);
-    }
+    if (is_new_set) search.QueryMembers(*set);
   }
   const auto names_deputy = [&](const Voters& voters) {
     const HostId host = services_.options.host;
@@ -129,9 +128,10 @@ void WitnessGroup::Suspend() {
 }
 
 // The registrars discard their replicas when they store the set, so the table must be durable.
-void WitnessGroup::StartRecoveredHistory(SupersededHistories superseded) {
+void WitnessGroup::StartRecoveredHistory(SupersededHistories superseded, Registrars registrars) {
   Suspend();
-  CreateHistory({.current = {.directories = {{coordination_.owner, table_.GetDirectoryId()}}},
+  CreateHistory({.current = {.directories = {{coordination_.owner, table_.GetDirectoryId()}},
+                             .registrars = std::move(registrars)},
                  .erased_version = kVersionBeforeFirstFact,
                  .superseded = std::move(superseded)});
   table_.ReplaceHistory(GetWitnessSet());
@@ -245,6 +245,15 @@ bool WitnessGroup::IsReplacedBy(const WitnessStateFrame& response) const {
   return IsOfLaterDaemon(response.watermark.epoch) || IsOfLaterDaemon(response.fact_epoch);
 }
 
+void WitnessGroup::RecordRegistrar(HostId host, DirectoryId directory_id) {
+  const Registrars& registrars = GetWitnessSet().current.registrars;
+  std::erase_if(heard_registrars_,
+                [&](const Registrar& heard) { return std::ranges::count(registrars, heard) == 0; });
+  const Registrar* registrar = FindRegistrar(registrars, host);
+  if (registrar != nullptr && HasDirectory(*registrar, directory_id))
+    AddRegistrar(heard_registrars_, host, directory_id);
+}
+
 void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
   WitnessLink* link = FindMutableLink(peer);
   const bool is_search = search_ && frame.request_id == search_->GetRequestId();
@@ -268,6 +277,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     coordination_.ballot.epoch = std::max(GetBallot().epoch, frame.ballot.epoch);
     return StartElection();
   }
+  RecordRegistrar(peer, frame.directory_id);
   if (link->HandleState(frame)) delegate_.HandleSession(*link);
 }
 

@@ -162,12 +162,11 @@ bool WitnessGroup::NeedsSession(const WitnessLink& link) const {
           !HasReplicaQuorum(GetWitnessSet().current, &WitnessLink::HasStoredSet));
 }
 
-// Keeps a link to each voter, and to the nearest hosts until enough of them could be voters.
+// Keeps a link to each voter and registrar, and to the nearest hosts until enough of them could be
+// registrars. Without a quorum, more than the voters would only add requests to silent hosts.
 void WitnessGroup::UpdateLinks() {
   const WitnessSet& set = GetWitnessSet();
-  std::vector<HostId> hosts =
-      IsFirstRecoveredSet(set) ? ListRegistrars(*services_.options.membership, coordination_.owner)
-                               : ListVoters(set);
+  std::vector<HostId> hosts = ListMembers(set);
   if (services_.now < former_witness_expiry_ && delegate_.HasCompleteTable())
     std::ranges::copy(former_witnesses_, std::back_inserter(hosts));
   size_t usable_count = 0;
@@ -177,7 +176,7 @@ void WitnessGroup::UpdateLinks() {
       hosts.push_back(host);
       usable_count += link == nullptr || !(IsLost(*link) || link->is_draining);
     }
-    return usable_count < kVoterCount;
+    return usable_count < (stall_time_ == kNever ? kRegistrarCount : kVoterCount);
   });
   links_.remove_if([&](const WitnessLink& link) {
     const bool is_dismissed = !link.needs_session && link.HasStoredSet();
@@ -199,9 +198,10 @@ size_t WitnessGroup::GetMinWitnessCount() const {
   return (IsOwner() ? 1 : 2) - (services_.options.allow_single_copy ? 1 : 0);
 }
 
-// A witness that nobody can replace stays if it is lost, because it may return. Draining hosts fill
-// the set until their last step, so that an unfinished drain changes no quorum, and that step waits
-// while another witness is lost.
+// A lost witness that nobody can replace stays, because it may return, unless two others remain: as
+// a third, it would only raise their write quorum. Draining hosts fill the set until their last
+// step, so that an unfinished drain changes no quorum, and that step waits while another witness is
+// lost.
 Voters WitnessGroup::ChooseVoters() const {
   const WitnessSet& set = GetWitnessSet();
   Voters voters;
@@ -225,6 +225,12 @@ Voters WitnessGroup::ChooseVoters() const {
       }
     }
   }
+  if (const auto is_lost = [&](HostId host) { return IsLost(*FindLink(host)); };
+      voters.witnesses.size() == kWitnessCount &&
+      std::ranges::count_if(voters.witnesses, is_lost) == 1 &&
+      std::ranges::none_of(links_, &WitnessLink::is_draining)) {
+    std::erase_if(voters.witnesses, is_lost);
+  }
   // A host that runs is the better one to keep.
   for (const bool has_link : {true, false}) {
     for (const HostId host : GetWitnesses()) {
@@ -236,7 +242,24 @@ Voters WitnessGroup::ChooseVoters() const {
   }
   std::ranges::sort(voters.witnesses, {}, std::bind_front(GetRingDistance, coordination_.owner));
   RecordDirectories(voters);
+  voters.registrars = ChooseRegistrars(voters);
   return voters;
+}
+
+Registrars WitnessGroup::ChooseRegistrars(const Voters& voters) const {
+  const Registrars& recorded = GetWitnessSet().current.registrars;
+  if (!CanReplaceRegistrars()) return recorded;
+  Registrars registrars;
+  for (const HostId host : ListVoters(voters))
+    AddRegistrar(registrars, host, FindDirectoryId(voters, host));
+  for (const WitnessLink& link : links_) {
+    if (IsLost(link) || link.is_draining) continue;
+    const Registrar* registrar = FindRegistrar(recorded, link.host);
+    AddRegistrar(
+        registrars, link.host,
+        link.has_voted || registrar == nullptr ? link.directory_id : registrar->directory_bits);
+  }
+  return registrars;
 }
 
 // A host that does not respond keeps the directory under which it has its role.
@@ -405,9 +428,8 @@ void WitnessGroup::HandleTick() {
     return link != nullptr && link->silent_tick_count + link->IsWaiting() < WitnessTicks::kStall;
   });
   // Another coordinator may have changed the set since the voters responded.
-  if (state_ == CoordinatorState::kSearching && search_ && needs_heartbeat) {
-    for (const HostId host : ListVoters(GetWitnessSet())) search_->QueryHost(host);
-  }
+  if (state_ == CoordinatorState::kSearching && search_ && needs_heartbeat)
+    search_->QueryMembers(GetWitnessSet());
   loss_tick_count_ = has_quorum ? WitnessTicks::kLoss : WitnessTicks::kStall;
   if (is_ready && !GetWitnessSet().next && GetErasedVersion() > GetWitnessSet().erased_version) {
     ProposeSet(GetWitnessSet().current, std::nullopt);

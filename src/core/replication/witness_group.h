@@ -64,7 +64,8 @@ class WitnessGroup {
                HostId owner, FactTable& table, Delegate& delegate);
 
   // Call once the table is restored.
-  void Start();
+  // `former_deputy`: the last one that this host has heard since it last heard the owner.
+  void Start(HostId former_deputy = kUnknownHost);
   // Monitors the voters at every tick, until they are up to date or, see NeedsHeartbeats, for good.
   void StartHeartbeats();
   // A coflow waits for a commit, so requests for a session should not wait for their backoff.
@@ -93,7 +94,8 @@ class WitnessGroup {
   // The owner stops coordinating, until StartRecoveredHistory.
   void Suspend();
   // The table has the facts that the new history inherits. From now on GetEpoch is of that history.
-  void StartRecoveredHistory(SupersededHistories superseded);
+  // A recovery quorum of `registrars` must store its first set.
+  void StartRecoveredHistory(SupersededHistories superseded, Registrars registrars);
 
   [[nodiscard]] CoordinatorState GetState() const { return state_; }
   // The voters and the hosts that may replace them, nearest first. Witnesses have sessions.
@@ -162,8 +164,11 @@ class WitnessGroup {
   [[nodiscard]] bool HasCommitQuorum(LinkPredicate predicate) const;
   [[nodiscard]] bool HasVoterQuorum(const WitnessSearch& search) const;
   [[nodiscard]] bool HasBallotQuorum() const;
+  [[nodiscard]] bool CanReplaceRegistrars() const;
   [[nodiscard]] bool IsStalled() const;
   [[nodiscard]] HistoryStatus DescribeMissingQuorum() const;
+  [[nodiscard]] std::string DescribeMissingHost(HostId host, Vote vote) const;
+  [[nodiscard]] HistoryStatus DescribeUnconfirmedRegistrars(const WitnessSearch& search) const;
 
   // witness_election.cc has these.
   void StartSearch();
@@ -180,7 +185,8 @@ class WitnessGroup {
   // Returns true if `frame` is of another history than the set.
   bool HandleOtherHistory(HostId peer, const WitnessStateFrame& frame);
   void Resign();
-  [[nodiscard]] bool IsOfLaterDaemon(uint64_t epoch) const;  // See StartFencing.
+  void RecordRegistrar(HostId host, DirectoryId directory_id);  // See heard_registrars_.
+  [[nodiscard]] bool IsOfLaterDaemon(uint64_t epoch) const;     // See StartFencing.
 
   // Whether `host` can be a voter now.
   [[nodiscard]] bool IsEligible(HostId host) const;
@@ -195,6 +201,7 @@ class WitnessGroup {
   [[nodiscard]] size_t GetMinWitnessCount() const;
   [[nodiscard]] Voters ChooseVoters() const;
   void RecordDirectories(Voters& voters) const;
+  [[nodiscard]] Registrars ChooseRegistrars(const Voters& voters) const;
   void MarkIrreplaceableWitness();
   void AdvanceChange();
   // The value that the set's erased_version should have.
@@ -210,6 +217,9 @@ class WitnessGroup {
   std::optional<WitnessSearch> search_;  // In kSearching, only Suspend resets it.
   absl::btree_set<HostId> storeless_hosts_;
   absl::btree_set<uint64_t> own_epochs_;  // Since StartFencing.
+  HostId former_deputy_ = kUnknownHost;
+  Registrars
+      heard_registrars_;  // Those of the current voters that have voted for this coordinator.
   std::list<WitnessLink> links_;
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.

@@ -166,26 +166,37 @@ bool WitnessGroup::HasVoterQuorum(const WitnessSearch& search) const {
 
 // A ballot would end the sessions of the running coordinator, so it waits until it can be elected.
 bool WitnessGroup::HasSearchQuorum(const WitnessSearch& search) const {
-  if (!HasVoterQuorum(search)) return false;
-  return !IsOwner() || IsOwnerNamed() ||
-         HasQuorum(Quorum::kRead,
-                   ListRegistrars(*services_.options.membership, coordination_.owner),
-                   [&](HostId host) { return search.HasResponded(host); });
+  return HasVoterQuorum(search) && (!IsOwner() || IsOwnerNamed() ||
+                                    search.ListUnconfirmedRegistrars(GetWitnessSet()).empty());
 }
 
 bool WitnessGroup::HasBallotQuorum() const {
-  const auto has_stored_set = [&](HostId host) {
-    const WitnessLink* link = FindLink(host);
-    return storeless_hosts_.contains(host) || (link != nullptr && link->HasStoredSet());
+  const auto has_stored_set = [&](const Registrar& registrar) {
+    const WitnessLink* link = FindLink(registrar.host);
+    return link != nullptr && link->HasStoredSet();
   };
   if (IsFirstRecoveredSet(GetWitnessSet()) &&
-      !HasQuorum(Quorum::kWrite, ListRegistrars(*services_.options.membership, coordination_.owner),
-                 has_stored_set)) {
+      !ListRegistrarsMissingForRecovery(GetWitnessSet().current.registrars,
+                                        *services_.options.membership, has_stored_set)
+           .empty()) {
     return false;
   }
   return HasElectionQuorum([&](const Voters& voters, HostId host) {
     return GetLinkVote(Quorum::kRead, voters, host, HasVoted);
   });
+}
+
+bool WitnessGroup::CanReplaceRegistrars() const {
+  const auto is_responding = [&](const Registrar& registrar) {
+    const WitnessLink* link = FindLink(registrar.host);
+    return link != nullptr && link->has_voted && !IsLost(*link) &&
+           HasDirectory(registrar, link->directory_id);
+  };
+  const auto has_responded = [&](const Registrar& registrar) {
+    return registrar.host == former_deputy_ || std::ranges::count(heard_registrars_, registrar) > 0;
+  };
+  return IsOwner() || CanDeputyReplaceRegistrars(GetWitnessSet().current.registrars, is_responding,
+                                                 has_responded);
 }
 
 bool WitnessGroup::CanCommit(LinkPredicate is_running) const {
@@ -240,15 +251,8 @@ HistoryStatus WitnessGroup::Diagnose() const {
   const bool is_searching = state_ == CoordinatorState::kSearching;
   if (is_searching ? !search_ : state_ == CoordinatorState::kElecting && HasBallotQuorum())
     return {HistoryState::kStarting, {}, fmt::format("host {} waits for its disk", owner)};
-  if (is_searching && search_ && GetWitnessSet().Exists() && HasVoterQuorum(*search_)) {
-    const std::vector<HostId> hosts = search_->ListSilentHosts();
-    return {HistoryState::kNeedsRecovery, hosts,
-            fmt::format("host {0} has a new data directory, and most of its nearest hosts (such as "
-                        "hosts {1}) are silent, which may know of a `coflow recover`; start them, "
-                        "or run `coflow recover` on host {0}; remove them from the cluster file "
-                        "only if host {0} has never been recovered",
-                        owner, fmt::join(hosts, ", "))};
-  }
+  if (is_searching && search_ && GetWitnessSet().Exists() && HasVoterQuorum(*search_))
+    return DescribeUnconfirmedRegistrars(*search_);
   if (GetWitnessSet().Exists() || !search_) return DescribeMissingQuorum();
   if (search_->HasAllResponses())
     return {HistoryState::kNeedsSecondHost, {}, DescribeSingleCopy(owner)};
@@ -260,20 +264,36 @@ HistoryStatus WitnessGroup::Diagnose() const {
                   owner, fmt::join(hosts, ", "), owner)};
 }
 
+std::string WitnessGroup::DescribeMissingHost(HostId host, Vote vote) const {
+  return fmt::format("host {} {}", host,
+                     vote == Vote::kReplaced                         ? "has another data directory"
+                     : !services_.options.membership->Contains(host) ? "is not in the cluster file"
+                     : storeless_hosts_.contains(host) ? "runs without its data directory"
+                                                       : "does not respond");
+}
+
+HistoryStatus WitnessGroup::DescribeUnconfirmedRegistrars(const WitnessSearch& search) const {
+  const std::vector<HostId> hosts = search.ListUnconfirmedRegistrars(GetWitnessSet());
+  if (hosts.empty())
+    return {HistoryState::kStarting, {}, fmt::format("host {} is starting", coordination_.owner)};
+  std::vector<std::string> causes;
+  for (const HostId host : hosts)
+    causes.push_back(
+        DescribeMissingHost(host, search.HasStore(host) ? Vote::kReplaced : Vote::kNo));
+  return {HistoryState::kNeedsRecovery, hosts,
+          fmt::format("host {0} has a new data directory, and cannot rule out an earlier `coflow "
+                      "recover`: {1}; if that is permanent, run `coflow recover` on host {0}",
+                      coordination_.owner, fmt::join(causes, ", "))};
+}
+
 HistoryStatus WitnessGroup::DescribeMissingQuorum() const {
   const WitnessSet& set = GetWitnessSet();
-  const Membership& membership = *services_.options.membership;
   std::vector<HostId> hosts;
   std::vector<std::string> causes;
   const auto add_host = [&](HostId host, Vote vote) {
     if (vote == Vote::kYes || std::ranges::count(hosts, host) > 0) return;
     hosts.push_back(host);
-    causes.push_back(fmt::format("host {} {}", host,
-                                 vote == Vote::kReplaced      ? "has another data directory"
-                                 : !membership.Contains(host) ? "is not in the cluster file"
-                                 : storeless_hosts_.contains(host)
-                                     ? "runs without its data directory"
-                                     : "does not respond"));
+    causes.push_back(DescribeMissingHost(host, vote));
   };
   for (const Voters* voters : {&set.current, set.next ? &*set.next : &set.current}) {
     for (const HostId host : ListVoters(*voters)) {

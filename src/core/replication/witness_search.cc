@@ -29,6 +29,10 @@ void WitnessSearch::QueryHost(HostId host) {
   timer_.SetIfEarlier(query.retry_time);
 }
 
+void WitnessSearch::QueryMembers(const WitnessSet& set) {
+  for (const HostId host : ListMembers(set)) QueryHost(host);
+}
+
 void WitnessSearch::SendQuery(HostId host, Query& query) {
   const Duration timeout = transmitter_.GetRtt().GetRetransmissionTimeout();
   query.retry_time = services_.now + (query.attempt_count < kPromptQueryCount
@@ -106,6 +110,11 @@ const WitnessStateFrame* WitnessSearch::FindResponse(HostId host) const {
   return found == responses_.end() ? nullptr : &found->second;
 }
 
+bool WitnessSearch::HasStore(HostId host) const {
+  const WitnessStateFrame* response = FindResponse(host);
+  return response != nullptr && response->has_store;
+}
+
 bool WitnessSearch::HasVisitedAllHosts() const {
   return offset_ >= GetRingSize(*services_.options.membership, owner_);
 }
@@ -139,11 +148,28 @@ Voters WitnessSearch::ChooseFirstVoters() const {
   VisitRing(*services_.options.membership, owner_, 1, [&](HostId host) {
     const WitnessStateFrame* response = FindResponse(host);
     if (response == nullptr || !response->has_store) return true;
-    (voters.witnesses.size() < kWitnessCount ? voters.witnesses : voters.spares).push_back(host);
-    if (response->directory_id != 0) voters.directories.push_back({host, response->directory_id});
-    return voters.spares.size() < kSpareCount;
+    AddRegistrar(voters.registrars, host, response->directory_id);
+    if (voters.spares.size() < kSpareCount) {
+      (voters.witnesses.size() < kWitnessCount ? voters.witnesses : voters.spares).push_back(host);
+      if (response->directory_id != 0) voters.directories.push_back({host, response->directory_id});
+    }
+    return voters.registrars.size() < kRegistrarCount;
   });
   return voters;
+}
+
+std::vector<HostId> WitnessSearch::ListUnconfirmedRegistrars(const WitnessSet& set) const {
+  const auto is_unchanged = [&](const Registrar& registrar) {
+    return HasStore(registrar.host) &&
+           HasDirectory(registrar, FindResponse(registrar.host)->directory_id);
+  };
+  // A recovery that knew a joint set has told a quorum of each side, but it may have known only the
+  // earlier set, or only the final one.
+  std::vector<HostId> hosts =
+      ListRegistrarsMissingForTakeover(set.current.registrars, is_unchanged);
+  return hosts.empty() && set.next
+             ? ListRegistrarsMissingForTakeover(set.next->registrars, is_unchanged)
+             : hosts;
 }
 
 bool WitnessSearch::IsSuperseded(HistoryId history) const {

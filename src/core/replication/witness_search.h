@@ -7,6 +7,7 @@
 
 #include "core/peer/transmitter.h"
 #include "core/replication/host_order.h"
+#include "core/replication/registrars.h"
 #include "core/replication/witness_set.h"
 
 namespace coflow {
@@ -21,6 +22,8 @@ class WitnessSearch {
   [[nodiscard]] uint64_t GetRequestId() const { return request_id_; }
   // Queries `host` out of order, or again.
   void QueryHost(HostId host);
+  // Queries the voters and the registrars of `set`.
+  void QueryMembers(const WitnessSet& set);
   void HandleResponse(HostId host, const WitnessStateFrame& frame);
   // A restarted host may have another directory, so its response no longer counts.
   void HandleIncarnation(HostId host, bool has_restarted);
@@ -36,6 +39,7 @@ class WitnessSearch {
   [[nodiscard]] bool HasResponded(HostId host) const { return responses_.contains(host); }
   [[nodiscard]] bool HasVisitedAllHosts() const;
   [[nodiscard]] bool HasAllResponses() const { return HasVisitedAllHosts() && queries_.empty(); }
+  [[nodiscard]] bool HasStore(HostId host) const;  // False unless it has responded.
   // Those that were queried, and have neither responded nor had time to.
   [[nodiscard]] size_t CountAwaitedHosts() const;
   // The nearest of the hosts that have not responded.
@@ -44,6 +48,9 @@ class WitnessSearch {
   [[nodiscard]] bool HasCandidateQuorum() const;
   // Voters for a first set: the nearest hosts that have responded with a store.
   [[nodiscard]] Voters ChooseFirstVoters() const;
+
+  // The registrars that may know of a recovery from `set`, unless the others rule one out.
+  [[nodiscard]] std::vector<HostId> ListUnconfirmedRegistrars(const WitnessSet& set) const;
 
   // The newest set of each history that it has found.
   [[nodiscard]] const std::map<HistoryId, WitnessSet>& GetSets() const { return sets_; }

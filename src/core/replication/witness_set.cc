@@ -50,6 +50,16 @@ std::vector<HostId> ListVoters(const WitnessSet& set) {
   return hosts;
 }
 
+std::vector<HostId> ListMembers(const WitnessSet& set) {
+  std::vector<HostId> hosts = ListVoters(set);
+  for (const Voters* voters : {&set.current, set.next ? &*set.next : &set.current}) {
+    for (const Registrar& registrar : voters->registrars) {
+      if (std::ranges::count(hosts, registrar.host) == 0) hosts.push_back(registrar.host);
+    }
+  }
+  return hosts;
+}
+
 bool HoldsForBothSides(const WitnessSet& set, absl::FunctionRef<bool(const Voters&)> predicate) {
   return predicate(set.current) && (!set.next || predicate(*set.next));
 }

@@ -68,6 +68,8 @@ bool IsNamedVoter(const WitnessSet& set, const Voters& voters, HostId host,
 std::vector<HostId> ListVoters(const Voters& voters);
 // These include the next voters too.
 std::vector<HostId> ListVoters(const WitnessSet& set);
+// The voters, and then the other registrars.
+std::vector<HostId> ListMembers(const WitnessSet& set);
 bool IsWitness(const WitnessSet& set, HostId host);
 bool IsVoter(const WitnessSet& set, HostId host);
 

@@ -1,44 +1,107 @@
 #!/usr/bin/python3
 """A release that has returned survives old and empty disks.
 
-Three of five hosts are down. As docs/operations.md says, the operator deletes them from the cluster
-file and recovers host 0, whose job then releases a flow. Host 0 loses its disk. The three hosts
-return with the first cluster file, while host 4, which knows of the recovery, is down. The Read must
-fail. --control keeps host 4 running.
+Most voters of host 0 are down or partitioned. The operator recovers host 0, whose job then releases
+a flow. Host 0 loses its disk, and the old voters return without knowing of the recovery. The Read
+must fail with a remedy, and must not deliver the flow after that remedy either. The hosts that know
+of the recovery are by then:
+
+  down      of five hosts; the old voters were in removed_host_ids, as docs/operations.md says
+  removed   of nine hosts, from the cluster file
+  emptied   of nine hosts
+
+By default, all six cases run. --control keeps those hosts running with their disks.
 """
 
+import argparse
 import asyncio
+import itertools
+import time
 
 import support
 
+ORDERS = ("down", "removed", "emptied")
+FAULTS = ("stopped", "partitioned")
 
-async def run_scenario(cluster, options):
-    await cluster.start_cluster(5)
-    coflow = await cluster.create_coflow(0, 1, [[0, 0, 1]], timeout=5)
-    await coflow.start_call(0, "open")
-    support.require("error" not in await coflow.start_send(1, 0, 0), "send failed")
-    await asyncio.sleep(1)
-    for host in (1, 2, 3):
-        await cluster.stop_node(host)
-    cluster.write_cluster_file(omitted_hosts=[1, 2, 3])
-    for host in (0, 4):
-        support.require((await cluster.run_command("reload", host=host))[0] == 0, "reload failed")
-    await asyncio.sleep(6)
+
+async def wait_for_startup(cluster: support.Cluster, host: int) -> None:
+    end_time = time.monotonic() + 60
+    while await cluster.get_history_state(host) in ("down", "starting"):
+        support.require(time.monotonic() < end_time, f"host {host} is still starting")
+        await asyncio.sleep(0.2)
+
+
+async def recover_host(cluster: support.Cluster, old_voters: list[int], others: list[int]) -> None:
+    if len(others) < len(old_voters):
+        cluster.write_cluster_file(omitted_hosts=old_voters, removed_host_ids=old_voters)
+        for host in [0, *others]:
+            exit_status, output = await cluster.run_command("reload", host=host)
+            support.require(exit_status == 0, f"reload: {output}")
+    await cluster.restart_node(0)
+    await wait_for_startup(cluster, 0)
     exit_status, output = await cluster.run_command("recover", host=0)
     support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
+
+
+async def run_case(
+    cluster: support.Cluster, order: str, fault: str, is_control: bool, coflow_id: int
+) -> list[str]:
+    old_voters, others = ([1, 2, 3], [4]) if order == "down" else ([1, 2, 3, 4], [5, 6, 7, 8])
+    await cluster.start_cluster(1 + len(old_voters) + len(others))
+    coflow = await cluster.create_coflow(0, coflow_id, [[0, 0, 1]], timeout=5)
+    await coflow.start_call(0, "open")
+    support.require("error" not in await coflow.start_send(1, 0, 0), "send failed")
+    await cluster.wait_for_repair(30)
+    links = list(itertools.product(old_voters, [0, *others]))
+    cluster.set_link_faults("dropped", links + [(b, a) for a, b in links])
+    for host in old_voters if fault == "stopped" else []:
+        await cluster.stop_node(host)
+    await recover_host(cluster, old_voters, others)
     support.require("error" not in await coflow.start_call(0, "release"), "release failed")
+
     await cluster.stop_node(0)
     cluster.replace_disk(0)
-    cluster.write_cluster_file()
-    await (cluster.restart_node if options.control else cluster.stop_node)(4)
-    for host in (1, 2, 3, 0):
+    is_removed = order == "removed" and not is_control
+    cluster.write_cluster_file(
+        omitted_hosts=others if is_removed else [], removed_host_ids=others if is_removed else []
+    )
+    for host in others:
+        await cluster.stop_node(host)
+    for host in others if is_control or order == "emptied" else []:
+        if not is_control:
+            cluster.replace_disk(host)
         await cluster.start_node(host)
-    await asyncio.sleep(6)
+    cluster.set_link_faults("dropped", [])
+    for host in (old_voters if fault == "stopped" else []) + [0]:
+        await cluster.start_node(host)
+    await wait_for_startup(cluster, 0)
+
     read = await support.wait_for_call(coflow.start_call(0, "read"), 30)
-    print("read:", support.describe_result(read))
-    if read.get("error") in ("NotFoundError", "OutcomeUnknownError", "UnavailableError"):
+    print(f"{order}, {fault}: {support.describe_result(read)}")
+    if read.get("error") == "UnavailableError" and "coflow recover" in support.describe_result(
+        read
+    ):
+        await cluster.recover_hosts(hosts=[0])
+        read = await support.wait_for_call(coflow.start_call(0, "read"), 30)
+    if read.get("error") in ("NotFoundError", "OutcomeUnknownError"):
         return []
-    return [f"Read of a released flow: {support.describe_result(read)}"]
+    return [f"{order}, {fault}: Read of a released flow: {support.describe_result(read)}"]
 
 
-support.run_scenario(run_scenario, support.create_parser(__doc__))
+async def run_scenario(cluster: support.Cluster, options: argparse.Namespace) -> list[str]:
+    violations = []
+    for index, (order, fault) in enumerate(itertools.product(options.orders, options.faults)):
+        directory = cluster.directory / f"case{index}"
+        directory.mkdir()
+        case_cluster = support.Cluster(options, directory)
+        try:
+            violations += await run_case(case_cluster, order, fault, options.control, 1 + index)
+        finally:
+            await case_cluster.stop_processes()
+    return violations
+
+
+parser = support.create_parser(__doc__)
+parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
+parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+support.run_scenario(run_scenario, parser)

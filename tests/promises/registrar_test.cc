@@ -1,0 +1,175 @@
+// K1003, K1001: a new directory continues a history only if its registrars rule out a recovery.
+#include <numeric>
+
+#include "core/replication/registrars.h"
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+using testing::HasSubstr;
+
+// The parameter is whether the old voters keep running behind a partition, or are down.
+class SupersededHistoryTest : public QuorumTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Host 0 is recovered without `voters`, releases a flow, and loses its disk.
+  Coflow ReleaseAfterRecovery(size_t host_count, const std::vector<HostId>& voters) {
+    StartCluster(host_count);
+    sender = 1;
+    Coflow coflow = StoreCoflow();
+    cluster->RunFor(3s);
+    cluster->GetFabric().Partition(voters);
+    if (!GetParam()) KillHosts(voters);
+    if (2 * voters.size() >= host_count) {
+      cluster->OmitMembersAt(0, voters);
+      cluster->RunFor(6s);
+      const Result<RecoverySummary> refused = RecoverHistory(0);
+      EXPECT_THAT(refused ? "" : refused.error().message, HasSubstr("removed_host_ids"));
+      cluster->OmitMembersAt(0, voters, /*is_declared=*/true);
+    }
+    cluster->RunFor(20s);
+    Restart(0);
+    const Result<RecoverySummary> summary = RecoverHistory(0);
+    EXPECT_TRUE(summary && summary->is_new_history);
+    EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
+    LoseHost(0);
+    cluster->OmitMembersAt(0, {});
+    return coflow;
+  }
+  void KillHosts(const std::vector<HostId>& hosts) {
+    for (const HostId host : hosts) GetHost(host).Kill();
+  }
+  // A deputy of the superseded history runs before host 0 starts.
+  void ExpectNoDelivery(const Coflow& coflow, const std::vector<HostId>& voters,
+                        const std::string& cause) {
+    cluster->GetFabric().HealPartitions();
+    if (!GetParam()) StartHosts(voters);
+    cluster->RunFor(60s);
+    StartHosts({0});
+    ExpectUnavailableRead(coflow, cause);
+    ExpectUnavailableRead(coflow, "run `coflow recover` on host 0");
+    ASSERT_TRUE(RecoverHistory(0));
+    EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(OldVoters, SupersededHistoryTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Partitioned" : "Down"; });
+
+TEST_P(SupersededHistoryTest, RemovedVotersReturnWhileTheOtherHostIsDown) {
+  const Coflow coflow = ReleaseAfterRecovery(5, {1, 2, 3});
+  KillHosts({4});
+  ExpectNoDelivery(coflow, {1, 2, 3}, "host 4 does not respond");
+}
+
+TEST_P(SupersededHistoryTest, RemovedVotersReturnAfterTheOtherHostHasLostItsDisk) {
+  const Coflow coflow = ReleaseAfterRecovery(5, {1, 2, 3});
+  Restart(4, /*wipe_disk=*/true);
+  ExpectNoDelivery(coflow, {1, 2, 3}, "host 4 has another data directory");
+}
+
+TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryAreRemoved) {
+  const Coflow coflow = ReleaseAfterRecovery(9, {1, 2, 3, 4});
+  RemoveHosts({5, 6, 7, 8});
+  ExpectNoDelivery(coflow, {1, 2, 3, 4}, "host 5 is not in the cluster file");
+}
+
+TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryLoseTheirDisks) {
+  const Coflow coflow = ReleaseAfterRecovery(9, {1, 2, 3, 4});
+  for (const HostId host : {5, 6, 7, 8}) LoseHost(host);
+  StartHosts({5, 6, 7, 8});
+  ExpectNoDelivery(coflow, {1, 2, 3, 4}, "host 5 has another data directory");
+}
+
+// Entries for jobs with embedded nodes, which do not run.
+TEST_F(QuorumTest, ListedHostsThatHaveNeverRunDelayNoDiskReplacement) {
+  for (const HostId running_count : {2, 3, 8}) {
+    SCOPED_TRACE(running_count);
+    std::vector<HostId> idle_hosts(20);
+    std::iota(idle_hosts.begin(), idle_hosts.end(), running_count);
+    StartCluster(running_count + idle_hosts.size(), idle_hosts);
+    sender = 1;
+    const Coflow coflow = StoreCoflow();
+    cluster->SetMembers(idle_hosts, true);
+    cluster->RunFor(1s);
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
+TEST_F(QuorumTest, NewDirectoryGoesOnByItselfOnceItsRegistrarReturns) {
+  StartCluster(5);
+  const Coflow coflow = StoreCoflow();
+  GetHost(3).Kill();
+  Restart(0, /*wipe_disk=*/true);
+  ExpectUnavailableRead(coflow, "host 3 does not respond");
+  StartHosts({3});
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(QuorumTest, HostsWithoutTheirDataDirectoriesRuleOutNoRecovery) {
+  const Coflow coflow = StoreCoflow();
+  GetHost(0).Kill();
+  for (const HostId host : {4, 5}) {
+    GetHost(host).SetStoreKind(StoreKind::kNone);
+    Restart(host);
+  }
+  Restart(0, /*wipe_disk=*/true);
+  ExpectUnavailableRead(coflow, "host 5 runs without its data directory");
+  GetHost(5).SetStoreKind(StoreKind::kDisk);
+  Restart(5);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+// K1000.
+TEST_F(QuorumTest, ReplacedDiskStopsNoneOfFourHostsWithOneDown) {
+  StartCluster(4);
+  const Coflow earlier = StoreCoflow();
+  GetHost(1).Kill();
+  cluster->RunFor(35s);
+  Restart(2, /*wipe_disk=*/true);
+  cluster->RunFor(2s);
+  for (const HostId host : {0, 2, 3}) EXPECT_EQ(GetHistoryState(host), HistoryState::kReady);
+  EXPECT_TRUE(IsReadable(StoreCoflow()));
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(earlier));
+}
+
+TEST(RegistrarTest, NoTakeoverOrDeputyMissesEveryHostOfARecovery) {
+  Registrars registrars;
+  for (HostId count = 1; count <= kRegistrarCount; ++count) {
+    AddRegistrar(registrars, count, /*directory_id=*/count);
+    for (HostId told_count = 0; told_count <= count; ++told_count) {
+      const auto is_told = [&](const Registrar& registrar) { return registrar.host <= told_count; };
+      const auto is_other = std::not_fn(is_told);
+      const bool can_recover = ListRegistrarsMissingForRecovery(registrars, {}, is_told).empty();
+      EXPECT_FALSE(can_recover && ListRegistrarsMissingForTakeover(registrars, is_other).empty());
+      EXPECT_NE(can_recover, CanDeputyReplaceRegistrars(registrars, is_other,
+                                                        [](const Registrar&) { return true; }));
+    }
+  }
+}
+
+TEST(RegistrarTest, LargestSetFitsTheSmallestPathMtu) {
+  constexpr HostId kHost = 16'383;
+  constexpr uint64_t kEpoch = (uint64_t{1} << 56) - 1;
+  constexpr FactVersion kVersion{kEpoch, uint64_t{1} << 40};
+  const Voters voters{std::vector(kWitnessCount, kHost), std::vector(kSpareCount, kHost),
+                      std::vector(1 + kWitnessCount + kSpareCount, HostDirectory{kHost, 1}),
+                      Registrars(kRegistrarCount, {kHost, Registrar::kDirectoryMask})};
+  const WitnessStateFrame frame{
+      .owner = kHost,
+      .ballot = {kEpoch, 1},
+      .witnesses = {{kEpoch, 1 << 20},
+                    voters,
+                    voters,
+                    kVersion,
+                    {std::vector(kMaxSupersededHistoryCount, GetHistoryId(kEpoch))}},
+      .watermark = kVersion,
+      .clock = {1, Time(24h * 365)},
+      .fact_epoch = kEpoch};
+  constexpr size_t kFrameHeaderBytes = 3;
+  EXPECT_LE(kFrameHeaderBytes + Encode(frame).size(), 576 - kIpUdpBytes - kEnvelopeBytes);
+}
+
+}  // namespace
+}  // namespace coflow
