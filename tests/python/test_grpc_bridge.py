@@ -200,7 +200,7 @@ def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Depl
 
 
 def test_every_status_arrives_exactly_and_only_some_fail_over(deployment: Deployment) -> None:
-    for code in set(Code) - {Code.OK}:
+    for code in [code for code in Code if code != Code.OK]:
         for size in (0, 10, 1500):
             message, details, calls = "é: %" * (size // 4), os.urandom(size), []
             for backend in deployment.backends.values():
@@ -211,6 +211,8 @@ def test_every_status_arrives_exactly_and_only_some_fail_over(deployment: Deploy
             assert not error.is_truncated
             assert update.miss_reason == update.MISS_REASON_SHARD_FAILED
             assert (update.reply_count, update.absent_shards) == (0, [0])
+        # Each reply adds a token to the failover budget, and each failure below takes up to two.
+        assert deployment.gather([[1]] * 10, method="/test.Index/Echo")[1].reply_count == 10
         # A hedge can also reach the second replica, so a final code gets several attempts.
         call_counts = []
         for _ in range(5):
