@@ -77,6 +77,7 @@ namespace coflow {
   X(orphaned_flows, "Flows and copies kept without a manifest or a known release")     \
   X(orphaned_bytes, "Bytes of those orphans, which count in storage_quota_bytes")      \
   X(unrepaired_flows, "Flows that are not known to have two copies")                   \
+  X(rack_exposed_flows, "Flows that the loss of one rack would make unreadable")       \
   X(own_facts, "Statuses and parts of manifests that this host replicates")            \
   X(witness_facts, "Those that it stores as a witness of other hosts")                 \
   X(witnessed_hosts, "Hosts whose facts depend on this host as a witness")             \

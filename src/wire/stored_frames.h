@@ -281,7 +281,7 @@ struct CopyOfferFrame {
   // Present if the coflow's completion waits for the copy. Otherwise it gets leftover bandwidth.
   std::optional<Duration> time_left;
   bool has_alternative = false;  // Another host could keep the copy, so a draining one refuses.
-  // The copy replaces one on a draining host, so a draining destination refuses even if it has it.
+  // The copy replaces one that is handed over, so a draining destination refuses even if it has it.
   bool is_handover = false;
   // From another holder: the state of the receiver on which that host's copy relies, if any.
   std::optional<ReceiverState> receiver_state;
@@ -352,7 +352,7 @@ struct CopyLossFrame {
   }
 };
 
-// Draining holder to receiver: requests that another host keep this copy. Repeated until it is
+// Holder to receiver: requests that another host keep this copy. Repeated until it is
 // echoed with `is_ack`, which lets the holder erase the copy unless it was renewed after `time`.
 struct CopyHandoverFrame {
   CoflowKey key = 0;
@@ -361,11 +361,15 @@ struct CopyHandoverFrame {
   bool is_ack = false;
   bool has_evidence =
       false;  // With `is_ack`: the receiver's record shows that, not the lack of one.
+  // The holder does not drain, but is in the receiver's rack. Only a host in another rack will do.
+  bool is_relocation = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, attempt, time, is_ack);
-    if (Codec::kIsDecoder || has_evidence) SerializeTrailingFields(codec, has_evidence);
+    const bool has_suffix = Codec::kIsDecoder || is_relocation;
+    if (has_suffix || has_evidence) SerializeTrailingFields(codec, has_evidence);
+    if (has_suffix) SerializeTrailingFields(codec, is_relocation);
   }
 };
 

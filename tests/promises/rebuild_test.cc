@@ -119,6 +119,9 @@ TEST_F(RebuildTest, MirrorAndRepairOfOneAttemptBothEnd) {
       Send(stored, {flow.id, kReceiverHost, kHolderHost}, 2000);
     ASSERT_EQ(GetStatuses(stored.watch).back(), Status::kComplete);
   }
+  // Nor may the holders learn of the move from the lead, whose next incarnation gives no evidence.
+  Restart(kReceiverHost);
+  cluster->RunFor(1s);
   LoseDisk(kMovedHost);
   cluster->RunFor(40s);
   ASSERT_GT(GetHost(kHolderHost).GetMetrics().held_copies, 12 * flows.size());

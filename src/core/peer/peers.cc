@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/hash_order.h"
+
 namespace coflow {
 namespace {
 
@@ -444,18 +446,20 @@ Time Peers::BoundDeadline(const CoflowSpec& spec) const {
                   ConvertToLocalTime(spec.lead, spec.lead_boot_id, Time(Duration(spec.rank))));
 }
 
-std::vector<HostId> Peers::ChooseHosts(uint64_t seed, size_t count) const {
+std::vector<HostId> Peers::ChooseHosts(uint64_t seed, size_t count,
+                                       absl::FunctionRef<bool(HostId)> is_eligible) const {
   const Membership& membership = *services_.options.membership;
-  const size_t host_count = membership.link_mbps.size();
+  const HashOrder order(membership, static_cast<HostId>(seed % membership.link_mbps.size()));
   std::vector<HostId> hosts;
   for (const bool is_unreachable : {false, true}) {
-    for (size_t index = 0; index < host_count && hosts.size() < count; ++index) {
-      const auto host = static_cast<HostId>((seed % host_count + index) % host_count);
-      if (host != services_.options.host && membership.Contains(host) &&
-          IsUnreachable(host) == is_unreachable) {
+    order.VisitHosts(0, [&](HostId host) {
+      if (hosts.size() == count) return false;
+      if (host != services_.options.host && IsUnreachable(host) == is_unreachable &&
+          is_eligible(host)) {
         hosts.push_back(host);
       }
-    }
+      return true;
+    });
   }
   return hosts;
 }

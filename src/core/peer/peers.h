@@ -8,6 +8,8 @@
 // Ping, a Pong with a Ping, and a Pong. After a restart, a fourth confirms that the peer knows.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "core/peer/handshake_pacer.h"
@@ -139,8 +141,11 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] int64_t GetFreshMissingCount() const { return fresh_missing_count_; }
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
-  // Up to `count` other hosts in an order given by `seed`; reachable ones first.
-  [[nodiscard]] std::vector<HostId> ChooseHosts(uint64_t seed, size_t count) const;
+  // Up to `count` other hosts for which `is_eligible` holds; reachable ones first. They are in the
+  // hash order, from the id `seed` modulo the number of ids.
+  [[nodiscard]] std::vector<HostId> ChooseHosts(
+      uint64_t seed, size_t count,
+      absl::FunctionRef<bool(HostId)> is_eligible = [](HostId /*host*/) { return true; }) const;
 
  private:
   enum class HandshakeState : uint8_t {

@@ -19,6 +19,7 @@ void CopyStore::SendHeartbeat() {
   const HostId receiver = (next == idle_sets_.end() ? idle_sets_.begin() : next)->first;
   next_receiver_ = receiver + 1;
   SendHeldCopies(receiver);
+  on_heartbeat_(receiver);
 }
 
 void CopyStore::SendHeldCopies(HostId receiver) {
@@ -88,9 +89,7 @@ void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame&
     return peers_.ProbePeer(receiver, 0s);
   }
   continuity_.HandleResponse(receiver, frame);
-  for (const auto& [key, outcome] : frame.outcomes) {
-    if (CopySet* set = FindSet(key, receiver)) set->outcome.Merge(outcome);
-  }
+  for (const auto& [key, outcome] : frame.outcomes) MergeOutcome(key, receiver, outcome);
   // After an outage, more are likely to be obsolete.
   if (ApplyVerdicts(receiver, frame) && idle_sets_.contains(receiver)) SendHeldCopies(receiver);
 }
@@ -160,6 +159,15 @@ void CopyStore::EraseUnusedCopy(const CopyId& id) {
       continuity_.ListEarlierPositions(id.receiver).empty()) {
     EraseCopy(id);
   }
+}
+
+size_t CopyStore::EraseUnusedSlice(CoflowKey key, HostId receiver, size_t max_count) {
+  if (!IsReceiverContinuous(key, receiver) || FindSet(key, receiver)->outcome.IsSuccess()) return 0;
+  return EraseSetSlice(key, receiver, max_count);
+}
+
+bool CopyStore::IsReceiverContinuous(CoflowKey key, HostId receiver) {
+  return ExportReceiverState(key, receiver) && continuity_.ListEarlierPositions(receiver).empty();
 }
 
 bool CopyStore::IsInCurrentGeneration(CoflowKey key, HostId receiver) {

@@ -7,24 +7,46 @@ namespace coflow {
 CopyHandover::Request::Request(CopyHandover& handover, const CopyId& id, const Attempt& attempt)
     : start_time(handover.services_.now), retry(handover.peers_, [&handover, id, attempt] {
         handover.transmitter_.Post(id.receiver,
-                                   CopyHandoverFrame{id.key, attempt, handover.services_.now});
+                                   CopyHandoverFrame{.key = id.key,
+                                                     .attempt = attempt,
+                                                     .time = handover.services_.now,
+                                                     .is_relocation = !handover.is_draining_});
       }) {
   retry.Start(id.receiver, 0s, Urgency::kBackground);
 }
 
 void CopyHandover::SetDraining(bool is_draining) {
-  if (is_draining) return timer_.SetIfEarlier(services_.now);
-  timer_.Stop();
-  passes_.clear();
+  if (std::exchange(is_draining_, is_draining) != is_draining) passes_.clear();
+  is_draining ? timer_.SetIfEarlier(services_.now) : timer_.Stop();
+}
+
+void CopyHandover::HandleHeartbeat(HostId receiver) {
+  if (is_draining_) return;
+  if (!placement_.IsMisplaced(receiver) || !services_.options.membership->Contains(receiver)) {
+    passes_.erase(receiver);
+    return;
+  }
+  Pass& pass = passes_[receiver];
+  // A receiver that has lost the manifest does not respond.
+  std::erase_if(pass.requests, [&](const auto& entry) {
+    return !copies_.FindIntegrity(entry.first) || copies_.IsOrphaned(entry.first.key, receiver);
+  });
+  if (!pass.position) pass.position.emplace();
+  AdvancePass(receiver, pass);
+}
+
+void CopyHandover::HandleMembership() {
+  std::erase_if(passes_, [&](const auto& entry) {
+    return !services_.options.membership->Contains(entry.first) ||
+           !(is_draining_ || placement_.IsInOwnRack(entry.first));
+  });
 }
 
 void CopyHandover::VisitReceivers() {
   const Membership& membership = *services_.options.membership;
   const std::map<HostId, uint64_t>& counts = copies_.GetCopyCounts();
   if (next_receiver_ == 0) {
-    std::erase_if(passes_, [&](const auto& entry) {
-      return !counts.contains(entry.first) || !membership.Contains(entry.first);
-    });
+    std::erase_if(passes_, [&](const auto& entry) { return !counts.contains(entry.first); });
   }
   size_t visited_count = 0;
   for (auto entry = counts.lower_bound(next_receiver_); entry != counts.end(); ++entry) {
@@ -40,9 +62,10 @@ void CopyHandover::VisitReceivers() {
 }
 
 size_t CopyHandover::AdvancePass(HostId receiver, Pass& pass) {
+  const size_t max_request_count =
+      is_draining_ ? RepairTuning::kMaxTaskCount : RepairTuning::kMaxRelocationCount;
   size_t count = 0;
-  for (; count < kSliceSize && pass.position && pass.requests.size() < RepairTuning::kMaxTaskCount;
-       ++count) {
+  for (; count < kSliceSize && pass.position && pass.requests.size() < max_request_count; ++count) {
     const std::optional<CopyRecord> copy = copies_.TakeNextCopy(receiver, *pass.position);
     if (!copy) {
       pass.position.reset();

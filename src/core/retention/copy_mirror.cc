@@ -12,6 +12,7 @@ CopyMirror::LostReceiver::LostReceiver(CopyMirror& mirror, HostId receiver)
 void CopyMirror::StartPass(LostReceiver& lost, Duration delay) {
   lost.pass.Restart();
   lost.is_handed_over = true;
+  lost.has_single_rack_copy = false;
   lost.timer.Set(services_.now + delay);
 }
 
@@ -39,6 +40,18 @@ void CopyMirror::CheckPartner(HostId host) {
 void CopyMirror::SetDraining(bool is_draining) {
   if (std::exchange(is_draining_, is_draining) == is_draining) return;
   for (auto& [receiver, lost] : lost_receivers_) StartPass(lost);
+}
+
+// The labels may have changed.
+void CopyMirror::HandleMembership() {
+  const NodeOptions& options = services_.options;
+  for (auto& [receiver, lost] : lost_receivers_) {
+    if (std::ranges::any_of(lost.monitored_partners, [&](HostId partner) {
+          return options.membership->domains.ShareRack(options.host, partner);
+        })) {
+      StartPass(lost);
+    }
+  }
 }
 
 void CopyMirror::ConfirmReceivers() {
@@ -94,6 +107,16 @@ size_t CopyMirror::CountUnmirroredCopies() const {
   return total_count;
 }
 
+size_t CopyMirror::CountSingleRackCopies() const {
+  size_t total_count = 0;
+  for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
+    const auto lost = lost_receivers_.find(receiver);
+    if (lost != lost_receivers_.end() && lost->second.has_single_rack_copy)
+      total_count += copy_count;
+  }
+  return total_count;
+}
+
 size_t CopyMirror::CountRequiredCopies(
     absl::FunctionRef<bool(HostId)> has_left_without_flows) const {
   size_t total_count = 0;
@@ -137,6 +160,29 @@ std::vector<HostId> CopyMirror::ListCandidates(HostId receiver) const {
   return candidates;
 }
 
+CopyPartners CopyMirror::ChoosePartners(const CopyId& id, std::span<const HostId> candidates,
+                                        size_t min_count, bool is_handover) {
+  const NodeOptions& options = services_.options;
+  const size_t first_index = services_.random() % candidates.size();
+  CopyPartners partners;
+  for (const bool needs_new_rack : {true, false}) {
+    if (partners.size() >= min_count) break;
+    const auto add_partner = [&](HostId host) {
+      const auto conflicts = [&](HostId other) {
+        return needs_new_rack ? options.membership->domains.ShareRack(host, other) : host == other;
+      };
+      if (partners.size() < 2 && !IsExcluded(id.receiver, host) &&
+          std::ranges::none_of(partners, conflicts) && (is_handover || !conflicts(options.host))) {
+        partners.push_back(host);
+      }
+    };
+    std::ranges::for_each(copies_.GetPartners(id), add_partner);
+    for (size_t count = 0; count < candidates.size() && partners.size() < min_count; ++count)
+      add_partner(candidates[(first_index + count) % candidates.size()]);
+  }
+  return partners;
+}
+
 void CopyMirror::AdvancePass(HostId receiver) {
   LostReceiver& lost = lost_receivers_.at(receiver);
   if (!NeedsMirror(receiver)) {
@@ -155,14 +201,10 @@ void CopyMirror::AdvancePass(HostId receiver) {
   const size_t partner_count = is_handover ? CountHandoverPartners(receiver) : 1;
   while (auto copy = lost.pass.TakeNextCopy()) {
     const CopyId id = MakeCopyId(copy->key, receiver, copy->offer.attempt);
-    CopyPartners partners;
-    std::ranges::copy_if(copies_.GetPartners(id), std::back_inserter(partners),
-                         [&](HostId host) { return !IsExcluded(receiver, host); });
-    const size_t first_index = services_.random() % candidates.size();
-    for (size_t count = 0; count < candidates.size() && partners.size() < partner_count; ++count) {
-      const HostId host = candidates[(first_index + count) % candidates.size()];
-      if (std::ranges::count(partners, host) == 0) partners.push_back(host);
-    }
+    const CopyPartners partners = ChoosePartners(id, candidates, partner_count, is_handover);
+    lost.has_single_rack_copy |= std::ranges::all_of(partners, [&](HostId partner) {
+      return services_.options.membership->domains.ShareRack(services_.options.host, partner);
+    });
     copy->offer.has_alternative = lost.has_alternative;
     copy->offer.is_handover = is_handover;
     copy->offer.receiver_state = copies_.ExportReceiverState(copy->key, receiver);

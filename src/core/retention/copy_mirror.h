@@ -3,7 +3,7 @@
 // whenever the partner restarts or is silent. The partner does the same in return, if it sees the
 // receiver in the same state. Both hold the copies for the receiver, which searches for them if it
 // returns. A draining host takes two partners that do not drain, so that two copies remain without
-// it.
+// it. The hosts that keep a copy are in different racks, if the candidates allow that.
 #pragma once
 
 #include "core/replication/witness_group.h"
@@ -31,11 +31,14 @@ class CopyMirror {
   void HandleResult(HostId partner, HostId receiver, const CopyResultFrame& frame);
 
   void SetDraining(bool is_draining);
+  void HandleMembership();
   // Until a receiver is heard again, its copies count as unmirrored.
   void ConfirmReceivers();
 
   // The copies for receivers that do not respond, unless a responding partner has them too.
   [[nodiscard]] size_t CountUnmirroredCopies() const;
+  // The copies for those receivers of which some copy has its partner in the same rack.
+  [[nodiscard]] size_t CountSingleRackCopies() const;
   // All copies, orphans included, unless this host drains and its partners have them, or
   // `has_left_without_flows` holds for a receiver that is not removed.
   [[nodiscard]] size_t CountRequiredCopies(
@@ -49,7 +52,8 @@ class CopyMirror {
     absl::btree_set<HostId> refusing_hosts;
     bool has_alternative = true;  // False for one pass after every candidate has refused.
     CopyPass pass;
-    bool is_handed_over = false;  // The pass has offered each copy to CountHandoverPartners.
+    bool is_handed_over = false;        // The pass has offered each copy to CountHandoverPartners.
+    bool has_single_rack_copy = false;  // In this pass.
     Timer timer;
   };
 
@@ -62,6 +66,9 @@ class CopyMirror {
   [[nodiscard]] size_t CountHandoverPartners(HostId receiver) const;
   [[nodiscard]] bool IsExcluded(HostId receiver, HostId partner) const;
   [[nodiscard]] std::vector<HostId> ListCandidates(HostId receiver) const;
+  // Keeps the usable partners of the copy, and adds `candidates` until there are `min_count`.
+  [[nodiscard]] CopyPartners ChoosePartners(const CopyId& id, std::span<const HostId> candidates,
+                                            size_t min_count, bool is_handover);
   void MonitorPartner(LostReceiver& lost, HostId partner);
   // Cancels the offers to `partner`, and makes the next pass choose another.
   void RemovePartner(LostReceiver& lost, HostId partner);

@@ -279,6 +279,33 @@ std::optional<CopyRecord> CopyStore::TakeNextCopy(HostId receiver, Position& pos
   return std::nullopt;
 }
 
+void CopyStore::VisitSets(
+    HostId receiver, CoflowKey first_key,
+    absl::FunctionRef<bool(CoflowKey, const CoflowSpec&, const Outcome&)> visit) {
+  for (auto entry = keys_by_receiver_.lower_bound({receiver, first_key});
+       entry != keys_by_receiver_.end() && entry->first == receiver; ++entry) {
+    const CopySet& set = *FindSet(entry->second, receiver);
+    if (!visit(entry->second, set.spec, set.outcome)) return;
+  }
+}
+
+const CoflowSpec* CopyStore::FindSpec(CoflowKey key) const {
+  const auto coflow = sets_.find(key);
+  return coflow == sets_.end() ? nullptr : &coflow->second.begin()->second.spec;
+}
+
+std::vector<HostId> CopyStore::ListReceivers(CoflowKey key) const {
+  std::vector<HostId> receivers;
+  if (const auto coflow = sets_.find(key); coflow != sets_.end()) {
+    for (const auto& [receiver, set] : coflow->second) receivers.push_back(receiver);
+  }
+  return receivers;
+}
+
+void CopyStore::MergeOutcome(CoflowKey key, HostId receiver, const Outcome& outcome) {
+  if (CopySet* set = FindSet(key, receiver)) set->outcome.Merge(outcome);
+}
+
 void CopyStore::ReleaseGroup(uint64_t group_key) {
   const auto batch = batch_copy_counts_.find(group_key);
   if (batch != batch_copy_counts_.end() && --batch->second > 0) return;

@@ -43,9 +43,11 @@ class CopyStore {
   };
 
   // `monitor` monitors the receivers of idle copies. `is_sending` says whether this host still has
-  // Sends or reports of a coflow, of which its receivers may not know yet.
+  // Sends or reports of a coflow, of which its receivers may not know yet. `on_heartbeat` runs
+  // every few seconds for each of those receivers, whether or not it responds.
   CopyStore(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-            PeerMonitor& monitor, OrphanTable& orphans, std::function<bool(CoflowKey)> is_sending)
+            PeerMonitor& monitor, OrphanTable& orphans, std::function<bool(CoflowKey)> is_sending,
+            std::function<void(HostId)> on_heartbeat)
       : services_(services),
         transmitter_(transmitter),
         peers_(peers),
@@ -53,6 +55,7 @@ class CopyStore {
         monitor_(monitor),
         orphans_(orphans),
         is_sending_(std::move(is_sending)),
+        on_heartbeat_(std::move(on_heartbeat)),
         heartbeat_timer_(services.timers, [this] { SendHeartbeat(); }) {}
 
   // For the replay of the log. A null `payload` is the blob of `group`.
@@ -101,6 +104,12 @@ class CopyStore {
   // Returns the number of copies that it has erased.
   size_t EraseSetSlice(CoflowKey key, HostId receiver, size_t max_count,
                        bool needs_tombstones = false);
+  // The same, for the lead's verdict. Erases none unless IsReceiverContinuous, or after a success.
+  size_t EraseUnusedSlice(CoflowKey key, HostId receiver, size_t max_count);
+  // Whether this host knows, without a response of `receiver`, that it has seen no other directory
+  // or lost position of that host since these copies were written or confirmed.
+  [[nodiscard]] bool IsReceiverContinuous(CoflowKey key, HostId receiver);
+  void MergeOutcome(CoflowKey key, HostId receiver, const Outcome& outcome);
   // The copy must exist.
   void SetIntegrity(const CopyId& id, Integrity integrity);
   // Repeats the record without a payload, so that the next start checks it unless it is replaced
@@ -124,6 +133,12 @@ class CopyStore {
   [[nodiscard]] PayloadRef FindPayload(const CopyId& id);
   // Advances `position` to the next copy for `receiver`, and returns that copy.
   std::optional<CopyRecord> TakeNextCopy(HostId receiver, Position& position);
+  // Calls `visit` for each coflow from `first_key` on that has copies for `receiver`, until it
+  // returns false. It must not add or erase a copy.
+  void VisitSets(HostId receiver, CoflowKey first_key,
+                 absl::FunctionRef<bool(CoflowKey, const CoflowSpec&, const Outcome&)> visit);
+  [[nodiscard]] const CoflowSpec* FindSpec(CoflowKey key) const;
+  [[nodiscard]] std::vector<HostId> ListReceivers(CoflowKey key) const;
   // The first copy that follows `id`.
   [[nodiscard]] std::optional<CopyId> FindNextCopy(const CopyId& id) const;
   [[nodiscard]] const absl::btree_set<CopyId>& GetBlobs() const { return blobs_; }
@@ -220,6 +235,7 @@ class CopyStore {
   PeerMonitor& monitor_;
   OrphanTable& orphans_;
   std::function<bool(CoflowKey)> is_sending_;
+  std::function<void(HostId)> on_heartbeat_;
   ReceiverContinuity continuity_{services_, peers_, log_};
   CopyTombstones tombstones_{services_, transmitter_, peers_, log_};
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;

@@ -203,7 +203,10 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
                         : storage.AddFlow(attempt, flow.sender, std::move(payload)),
                     flow.sender});
   flow.is_copied &= !sink || sink->sender_boot_id == layers_.peers.GetBootId(flow.sender);
-  if (holding_->NeedsCopies() && !flow.is_copied) {
+  if (holding_->NeedsCopies() && layers_.placement.IsMisplaced(flow.sender)) {
+    layers_.repairer.RequireCopy(*holding_, manifest.GetFlows().back(), 0s,
+                                 ChooseOtherSender(flow.id));
+  } else if (holding_->NeedsCopies() && !flow.is_copied) {
     const Duration delay =
         layers_.timing.GetRetransmissionTimeout() + 4 * layers_.log.GetSyncLatency();
     layers_.repairer.RequireCopy(*holding_, manifest.GetFlows().back(), delay);
@@ -211,6 +214,18 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
   if (flow.sender == services_.options.host) layers_.on_local_flow_stored(GetKey(), attempt);
   manifest.WriteParts(/*includes_last_part=*/false);
   SealIfComplete();
+}
+
+HostId ReceivedCoflow::ChooseOtherSender(FlowId flow_id) const {
+  constexpr uint64_t kSampleCount = 8;
+  for (uint64_t index = 0; index < kSampleCount; ++index) {
+    const HostId sender =
+        flows_[ComputeFingerprint(flow_id, GetKey() + index) % flows_.size()].sender;
+    if (sender != kUnknownHost && sender != services_.options.host &&
+        !layers_.placement.IsInOwnRack(sender))
+      return sender;
+  }
+  return kUnknownHost;
 }
 
 void ReceivedCoflow::ConfirmCopy(HostId peer, const Attempt& attempt) {

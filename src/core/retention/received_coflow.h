@@ -30,6 +30,7 @@ struct ReceiverLayers {
   SinkPool& sinks;
   Inventory& inventory;
   ReceiptSender& receipts;
+  const CopyPlacement& placement;
   Repairer& repairer;
   Scrubber& scrubber;
   std::function<void(CoflowKey, const Attempt&)> on_local_flow_stored;
@@ -154,6 +155,8 @@ class ReceivedCoflow final : public InboundGroup {
   void ExpectFlow(Flow& flow);
   [[nodiscard]] bool HasSender(const Flow& flow) const;
   void StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes, PayloadRef payload);
+  // A pseudo-random sender of this coflow in another rack, or kUnknownHost if it finds none.
+  [[nodiscard]] HostId ChooseOtherSender(FlowId flow_id) const;
   void SealIfComplete();
   // Returns a callback that enters `state`, unless the list has grown or the coflow has ended.
   std::function<void()> MakeSyncCallback(ReceiveState state);

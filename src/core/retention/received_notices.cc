@@ -218,9 +218,11 @@ void ReceivedCoflow::CloseSlice() {
     }
     if (flow.state == InboundFlowState::kExpected) {
       missing_flows_.push_back(flow.id);
-    } else if (const ManifestFlow* stored = flow.is_copied || spec.recomputable
-                                                ? nullptr
-                                                : holding_->manifest->FindFlow(flow.id);
+    } else if (const ManifestFlow* stored =
+                   spec.recomputable ||
+                           (flow.is_copied && !layers_.placement.IsInOwnRack(flow.sender))
+                       ? nullptr
+                       : holding_->manifest->FindFlow(flow.id);
                stored != nullptr && stored->holder != flow.sender) {
       HoldOffer(flow.sender, {.attempt = stored->attempt});
     } else if (flow.needs_ack && holding_->state <= HoldingState::kSealed && !outcome.is_unknown) {

@@ -10,9 +10,13 @@ struct RepairTuning {
   static constexpr size_t kMaxTaskCount = 64;
   // The same, for copies that a coflow's deadline waits for.
   static constexpr size_t kMaxFirstCopyTaskCount = 512;
+  // The same, for copies that only move to another rack.
+  static constexpr size_t kMaxRelocationCount = 4;
   // After this many refusals of a copy, a draining host accepts it.
   static constexpr uint32_t kMaxAlternativeHolderCount = 4;
-  // Between a receiver's offers of a copy, once twice as many hosts have refused it.
+  // After this many, a flow that has lost its second copy may get one in its receiver's rack.
+  static constexpr uint32_t kMaxPromptRefusalCount = 2 * kMaxAlternativeHolderCount;
+  // Between a receiver's offers of a copy, from then on.
   static constexpr Duration kRefusalBackoff = 100ms;
   // After the bytes have failed their checksum. The scrubber finds out which host has the damage.
   static constexpr Duration kCorruptionBackoff = 5s;

@@ -15,12 +15,13 @@ bool ShouldRepair(const Holding& holding) {
 }  // namespace
 
 Repairer::Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers, FactLog& facts,
-                   const PeerMonitor& holder_monitor, Inventory& inventory, CopySender& copy_sender,
-                   CopySearch& search)
+                   const CopyPlacement& placement, const PeerMonitor& holder_monitor,
+                   Inventory& inventory, CopySender& copy_sender, CopySearch& search)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
       facts_(facts),
+      placement_(placement),
       holder_monitor_(holder_monitor),
       inventory_(inventory),
       copy_sender_(copy_sender),
@@ -171,8 +172,13 @@ void Repairer::ScheduleRoutineSweep() {
                                          services_.options.host_loss_timeout);
 }
 
-void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay) {
+void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay,
+                           HostId other_sender) {
   const Id id{holding.key, flow.attempt.flow_id};
+  if (placement_.IsMisplaced(flow.holder)) {
+    holding.manifest->SetHolder(flow, services_.options.host);
+    uncopied_flows_[id].other_sender = other_sender;
+  }
   uncopied_flows_[id].is_local = flow.holder == services_.options.host;
   if (flow.holder == services_.options.host) return AssignHolder(holding, flow, 0);
   if (delay == 0s) return EnqueueFlow(flow.holder, {id});
@@ -288,7 +294,9 @@ bool Repairer::RecordRefusal(HostId peer, const CopyResultFrame& frame) {
   const Membership& membership = *services_.options.membership;
   for (size_t index = 0; index < membership.link_mbps.size(); ++index) {
     const auto host = static_cast<HostId>(index);
-    if (host == services_.options.host || !membership.Contains(host)) continue;
+    if (host == services_.options.host || !membership.Contains(host) ||
+        placement_.IsMisplaced(host))
+      continue;
     const auto refusal = uncopied.is_over_quota.find(host);
     const bool has_refused = refusal != uncopied.is_over_quota.end();
     if (has_refused && refusal->second) continue;
@@ -305,18 +313,21 @@ bool Repairer::IsUnreachable(HostId host) const {
          (link != nullptr && link->silent_tick_count >= WitnessTicks::kLoss);
 }
 
-std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
-                                             uint32_t refusal_count) const {
+std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host, uint32_t refusal_count,
+                                             bool allows_own_rack) const {
   if (facts_.GetWitnessGroup().IsOnlyStoringHost()) return std::nullopt;
+  const auto is_eligible = [&](HostId host) {
+    return allows_own_rack || !placement_.IsMisplaced(host);
+  };
   // Most hosts may have no store, but the witnesses do.
   const std::list<WitnessLink>& links = facts_.GetWitnessGroup().GetLinks();
   if (refusal_count > 0 && refusal_count <= links.size()) {
     const HostId witness = std::next(links.begin(), refusal_count - 1)->host;
-    if (witness != previous_host && !IsUnreachable(witness)) return witness;
+    if (witness != previous_host && !IsUnreachable(witness) && is_eligible(witness)) return witness;
   }
   std::vector<HostId> hosts = peers_.ChooseHosts(
-      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host + 1,
-      2 + kWitnessCount);
+      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host,
+      2 + kWitnessCount, is_eligible);
   std::stable_partition(hosts.begin(), hosts.end(),
                         [&](HostId host) { return !IsUnreachable(host); });
   if (hosts.size() > 1) std::erase(hosts, previous_host);
@@ -325,13 +336,24 @@ std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
 
 std::optional<HostId> Repairer::ChooseFirstHolder(const Holding& holding,
                                                   const ManifestFlow& flow) const {
-  const HostId lead = holding.spec.lead;
-  if (lead != services_.options.host && lead != flow.holder) return lead;
-  if (IsBulk(holding.spec)) return std::nullopt;
+  const auto is_eligible = [&](HostId host) {
+    return host != services_.options.host && host != flow.holder && !placement_.IsMisplaced(host);
+  };
+  // The lead's port would be the bottleneck for the flows within all racks of a shuffle.
+  if (const auto other_sender =
+          uncopied_flows_.at({holding.key, flow.attempt.flow_id}).other_sender) {
+    if (services_.options.membership->Contains(*other_sender) && is_eligible(*other_sender) &&
+        !IsUnreachable(*other_sender))
+      return other_sender;
+  } else if (is_eligible(holding.spec.lead)) {
+    return holding.spec.lead;
+  } else if (IsBulk(holding.spec)) {
+    return std::nullopt;
+  }
   // A query has no time to find out that a host has stopped. A witness announces its drain.
   std::vector<HostId> witnesses;
   for (const WitnessLink& link : facts_.GetWitnessGroup().GetLinks()) {
-    if (link.HasSession() && !link.is_draining && link.host != flow.holder &&
+    if (link.HasSession() && !link.is_draining && is_eligible(link.host) &&
         !peers_.IsUnreachable(link.host))
       witnesses.push_back(link.host);
   }
@@ -344,7 +366,10 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
   FinishTask(id.first, id.second);
   std::optional<HostId> holder;
   if (uncopied_flows_.contains(id) && refusal_count == 0) holder = ChooseFirstHolder(holding, flow);
-  if (!holder) holder = ChooseHolder(id, flow.holder, refusal_count);
+  // A copy in this rack is better than none, but no flow is acknowledged with it.
+  const bool allows_own_rack =
+      !uncopied_flows_.contains(id) && refusal_count >= RepairTuning::kMaxPromptRefusalCount;
+  if (!holder) holder = ChooseHolder(id, flow.holder, refusal_count, allows_own_rack);
   // Each new holder is a change of a fact. A host that is cut off would queue them without end.
   const auto& links = facts_.GetWitnessGroup().GetLinks();
   const bool is_cut_off =
@@ -401,7 +426,9 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
 }
 
 void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
-  if (!inventory_.IsKnown(frame.key)) return;
+  // The two hosts can have different labels or voters.
+  if (!inventory_.IsKnown(frame.key) || (frame.is_relocation && !placement_.IsMisplaced(source)))
+    return;
   const Id id{frame.key, frame.attempt.flow_id};
   const Handover handover{source, frame};
   const auto [holding, flow] = FindFlow(id);
@@ -413,7 +440,8 @@ void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
   // A repair goes first, and `source` repeats its request.
   if (flow->state != FlowState::kStored || tasks_.contains(id) || uncopied_flows_.contains(id))
     return;
-  const bool needs_holder = flow->holder == source || flow->holder == services_.options.host;
+  const bool needs_holder = flow->holder == source || flow->holder == services_.options.host ||
+                            placement_.IsMisplaced(flow->holder);
   if (const auto holder = needs_holder ? ChooseHolder(id, source, 0) : flow->holder)
     OfferHandover(*holding, *flow, handover, *holder, 0);
 }
@@ -456,7 +484,11 @@ void Repairer::HandleTimeout(Id id) {
   const uint32_t refusal_count = task.refusal_count + 1;
   if (task.handover) {
     const std::optional<HostId> holder = ChooseHolder(id, task.holder, refusal_count);
-    if (!holder || flow->state != FlowState::kStored) return FinishTask(id.first, id.second);
+    const bool abandons_relocation = task.handover->request.is_relocation &&
+                                     (refusal_count >= RepairTuning::kMaxPromptRefusalCount ||
+                                      !placement_.IsMisplaced(task.handover->source));
+    if (!holder || flow->state != FlowState::kStored || abandons_relocation)
+      return FinishTask(id.first, id.second);
     return OfferHandover(*holding, *flow, *task.handover, *holder, refusal_count);
   }
   // The facts can name another holder than the log did.
@@ -477,7 +509,7 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
     if (flow->holder == peer) MarkLost(*holding, *flow);
   } else if (frame.result == CopyResult::kRefused) {
     return task.retry.Start(peer,
-                            task.refusal_count < 2 * RepairTuning::kMaxAlternativeHolderCount
+                            task.refusal_count < RepairTuning::kMaxPromptRefusalCount
                                 ? 0s
                                 : RepairTuning::kRefusalBackoff,
                             Urgency::kBackground);
@@ -551,6 +583,16 @@ size_t Repairer::CountUnrepairedFlows() const {
     }
   }
   for (const auto& [queue_id, queue] : queues_) count += queue_id.second ? 0 : queue.flows.size();
+  return count;
+}
+
+size_t Repairer::CountHeldFlows(bool is_own_rack_only) const {
+  size_t count = 0;
+  for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
+    const auto holder = static_cast<HostId>(index);
+    if (!is_own_rack_only || placement_.IsInOwnRack(holder))
+      count += holder_monitor_.GetReferenceCount(holder);
+  }
   return count;
 }
 

@@ -1,18 +1,20 @@
 // Keeps two copies of every flow that this host has stored: its own, and one at the flow's holder.
 //
 // The holder is normally the flow's sender, which confirms its copy before the manifest is sealed.
-// If it does not, or if this host is the sender, the flow is offered to a host that takes it.
+// If it does not, or if the sender is this host or in its rack, the flow is offered to a host that
+// takes it.
 //
 // When a holder restarts or reports a damaged copy, or this host restarts, each flow that they
 // share is offered to the holder, which takes it if it lacks it, or is requested from the holder if
 // this host lacks it. A slow routine sweep does the same without an event. A holder that is silent
-// for GetRepairDelay is replaced. A draining holder is replaced only once its successor has the
-// copy.
+// for GetRepairDelay is replaced. A holder that drains or is in this host's rack is replaced only
+// once its successor has the copy.
 //
 // A host that cannot catch up does not know its manifests. It then keeps second copies of all the
 // flows in its log, and records nothing; a CopySearch finds those copies.
 #pragma once
 
+#include "core/retention/copy_placement.h"
 #include "core/retention/copy_search.h"
 #include "core/retention/copy_sender.h"
 #include "core/retention/copy_store.h"
@@ -23,8 +25,8 @@ namespace coflow {
 class Repairer {
  public:
   Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers, FactLog& facts,
-           const PeerMonitor& holder_monitor, Inventory& inventory, CopySender& copy_sender,
-           CopySearch& search);
+           const CopyPlacement& placement, const PeerMonitor& holder_monitor, Inventory& inventory,
+           CopySender& copy_sender, CopySearch& search);
 
   // Call once the inventory is recovered.
   void Start();
@@ -33,12 +35,14 @@ class Repairer {
   void CheckHolder(HostId holder);
   void ReplaceHolder(HostId holder);
   void HandleMembership();
-  // Acknowledges the request of a draining host once the flow has two copies without that host's.
+  // Acknowledges the request of `source` once the flow has two copies without that host's.
   void HandOverCopy(HostId source, const CopyHandoverFrame& frame);
 
   // The flow of a running coflow has no confirmed second copy. Its holder is asked for one after
-  // `delay`, with the coflow's deadline, unless it has confirmed one by then.
-  void RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay);
+  // `delay`, with the coflow's deadline, unless it has confirmed one by then. A holder in this
+  // host's rack is replaced at once, by `other_sender` if that is in another one.
+  void RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay,
+                   HostId other_sender = kUnknownHost);
   // Fetches a missing flow from its holder, or searches for it if that is lost.
   void RecoverFlow(Holding& holding, const ManifestFlow& flow);
   // Removes a lost flow from an open manifest, so that it can be received again.
@@ -62,6 +66,8 @@ class Repairer {
 
   // The flows that are not known to have two copies. A flow can be counted twice.
   [[nodiscard]] size_t CountUnrepairedFlows() const;
+  // The unreleased flows that have a holder: all of them, or only those with one in this rack.
+  [[nodiscard]] size_t CountHeldFlows(bool is_own_rack_only) const;
 
  private:
   using Id = std::pair<CoflowKey, FlowId>;
@@ -77,7 +83,9 @@ class Repairer {
     size_t task_count = 0;
   };
   struct UncopiedFlow {
-    bool is_local = false;                        // No other host has had a copy.
+    bool is_local = false;  // No other host has had a copy.
+    // Set, possibly to kUnknownHost, if the sender is in this host's rack; see RequireCopy.
+    std::optional<HostId> other_sender;
     absl::btree_map<HostId, bool> is_over_quota;  // By the last refusal of each host.
     Time refusal_time;                            // Of the last one.
     Time wait_expiry = kNever;                    // See RecordRefusal.
@@ -115,10 +123,11 @@ class Repairer {
   void CheckAllHolders();
   void FinishTask(CoflowKey key, FlowId flow_id);
   void MarkLost(Holding& holding, const ManifestFlow& flow);
-  // Returns nothing if no other host has a store, and `previous_host` only if there is no other.
   [[nodiscard]] bool IsUnreachable(HostId host) const;
+  // Returns nothing if no other host has a store, and `previous_host` only if there is no other.
   [[nodiscard]] std::optional<HostId> ChooseHolder(Id id, HostId previous_host,
-                                                   uint32_t refusal_count) const;
+                                                   uint32_t refusal_count,
+                                                   bool allows_own_rack = false) const;
   // A holder for a flow of a running coflow that adds no host to those that could delay it.
   [[nodiscard]] std::optional<HostId> ChooseFirstHolder(const Holding& holding,
                                                         const ManifestFlow& flow) const;
@@ -136,6 +145,7 @@ class Repairer {
   Transmitter& transmitter_;
   Peers& peers_;
   FactLog& facts_;
+  const CopyPlacement& placement_;
   const PeerMonitor& holder_monitor_;
   Inventory& inventory_;
   CopySender& copy_sender_;

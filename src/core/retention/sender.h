@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "core/retention/copy_placement.h"
 #include "core/retention/copy_writer.h"
 #include "core/retention/sent_coflow.h"
 #include "core/status/lead.h"
@@ -19,13 +20,14 @@ class Sender {
   using PayloadFinder = std::function<PayloadRef(CoflowKey, const Attempt&)>;
 
   Sender(Ports& ports, LogWriter& log, const Timing& timing, Follower& follower, Lead& lead,
-         CopyStore& copies, PayloadFinder find_received_payload)
+         const CopyPlacement& placement, CopyStore& copies, PayloadFinder find_received_payload)
       : services_(ports.GetServices()),
         ports_(ports),
         log_(log),
         timing_(timing),
         follower_(follower),
         lead_(lead),
+        placement_(placement),
         copies_(copies),
         find_received_payload_(std::move(find_received_payload)),
         copy_writer_(services_, log, copies, [this](const CopyId& id) { HandleCopyEnd(id); }),
@@ -68,9 +70,10 @@ class Sender {
   template <typename Action>
   void UpdateCoflow(CoflowKey key, Action action);
   void HandleTimeout(CoflowKey key);
-  // The second copy of a flow within this host is on another one, to which the receiver sends it.
+  // The second copy of a flow within this host or rack is on a host to which the receiver sends it.
   [[nodiscard]] bool IsCopiedHere(const SendRequest& request) const {
-    return !request.spec.recomputable && request.receiver != services_.options.host;
+    return !request.spec.recomputable && request.receiver != services_.options.host &&
+           !placement_.IsMisplaced(request.receiver);
   }
   Result<> CheckCopyRoom(const CopyId& id, const CoflowSpec& spec, uint64_t size);
   SentFlow* FindFlow(const CopyId& id);
@@ -89,6 +92,7 @@ class Sender {
   const Timing& timing_;
   Follower& follower_;
   Lead& lead_;
+  const CopyPlacement& placement_;
   CopyStore& copies_;
   PayloadFinder find_received_payload_;
   CopyWriter copy_writer_;

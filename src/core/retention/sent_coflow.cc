@@ -118,7 +118,8 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   if (flow.is_in_memory) sender_.AddSourceBytes(spec.owner_uid, flow.GetSize());
   flow.is_copy_shared = sender_.copies_.RenewCopy(flow.GetCopyId()) != CopyState::kAbsent;
   flow.has_earlier_copy = sender_.copies_.FindIntegrity(flow.GetCopyId()).has_value();
-  if (sender_.IsCopiedHere(request) && !flow.is_copy_shared) {
+  flow.is_copied_here = sender_.IsCopiedHere(request);
+  if (flow.is_copied_here && !flow.is_copy_shared) {
     // The flow has taken the room of a copy for another receiver, and the lead knows the moves.
     if (!sender_.copies_.CheckRoom(flow.GetCopyId(), spec.owner_uid, flow.GetSize())) WatchLead();
     EraseMovedCopies(flow);
@@ -165,7 +166,7 @@ void SentCoflow::SpillFlow(SentFlow& flow) {
   if (!payload && sender_.copies_.GetState(flow.GetCopyId()) == CopyState::kSynced)
     payload = sender_.copies_.FindPayload(flow.GetCopyId());
   if (!payload && !flow.has_copy_ended && !IsOver()) {
-    if (HasTemporaryCopy(flow)) ReserveCopy(flow);
+    if (HasTemporaryCopy(flow) || !(flow.is_copied_here || flow.is_copy_shared)) ReserveCopy(flow);
     ExtendCopy(flow, flow.GetSize());
   }
   if (payload) SetSpilledSource(flow, std::move(payload));

@@ -34,10 +34,15 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       migration_(services_, log_, facts_, lead_, inventory_, owner_check_),
       receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
                         [this](HostId host) { mirror_.HandleSilence(host); }),
-      copies_(services_, transmitter_, peers_, log_, receiver_monitor_, orphan_table_,
-              [this](CoflowKey key) {
-                return sender_.HasCoflow(key) || legacy_reporter_.IsReporting(key);
-              }),
+      copies_(
+          services_, transmitter_, peers_, log_, receiver_monitor_, orphan_table_,
+          [this](CoflowKey key) {
+            return sender_.HasCoflow(key) || legacy_reporter_.IsReporting(key);
+          },
+          [this](HostId receiver) {
+            handover_.HandleHeartbeat(receiver);
+            unused_copy_collector_.HandleHeartbeat(receiver);
+          }),
       legacy_reporter_(services_, transmitter_, copies_),
       legacy_collector_(services_, transmitter_, facts_, holder_monitor_, inventory_,
                         [this] {
@@ -62,13 +67,13 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
               copy_sender_),
       returner_(services_, transmitter_, copies_, copy_sender_),
-      handover_(services_, transmitter_, peers_, copies_),
-      repairer_(services_, transmitter_, peers_, facts_, holder_monitor_, inventory_, copy_sender_,
-                search_),
-      sender_(ports, log_, timing_, follower_, lead_, copies_,
+      handover_(services_, transmitter_, peers_, placement_, copies_),
+      repairer_(services_, transmitter_, peers_, facts_, placement_, holder_monitor_, inventory_,
+                copy_sender_, search_),
+      sender_(ports, log_, timing_, follower_, lead_, placement_, copies_,
               std::bind_front(&StoredCoflows::FindReceivedPayload, this)),
       receiver_({ports, transmitter_, peers_, log_, facts_, timing_, announcer_, follower_, sinks_,
-                 inventory_, receipts_, repairer_, scrubber_,
+                 inventory_, receipts_, placement_, repairer_, scrubber_,
                  std::bind_front(&Sender::HandleLocalFlowStored, &sender_)}) {
   ReplayLog();
   witness_.HandleMembership();
@@ -251,6 +256,8 @@ void StoredCoflows::HandleMembership() {
   search_.HandleMembership();
   sender_.HandleMembership();
   copy_sender_.HandleMembership();
+  mirror_.HandleMembership();
+  handover_.HandleMembership();
   loss_reporter_.HandleMembership();
 }
 
@@ -362,6 +369,8 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.unrepaired_flows = repairer_.CountUnrepairedFlows() + mirror_.CountUnmirroredCopies() +
                              loss_reporter_.GetReportCount() + copies_.GetSuspects().size() +
                              copy_receiver_.GetUnsyncedFlowCount();
+  metrics.rack_exposed_flows =
+      repairer_.CountHeldFlows(/*is_own_rack_only=*/true) + mirror_.CountSingleRackCopies();
   metrics.sync_latency_ns = log_.GetSyncLatency().count();
   witness_.AddGauges(metrics);
   facts_.AddGauges(metrics);

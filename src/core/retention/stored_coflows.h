@@ -20,6 +20,7 @@
 #include "core/retention/receiver.h"
 #include "core/retention/release_adopter.h"
 #include "core/retention/sender.h"
+#include "core/retention/unused_copy_collector.h"
 #include "core/status/lead_fact_responder.h"
 #include "core/status/stored_shedding.h"
 #include "core/status/unrecorded_successes.h"
@@ -156,6 +157,7 @@ class StoredCoflows {
   Watchers watchers_;
   StoredShedder shedder_;
 
+  CopyPlacement placement_{services_, facts_.GetWitnessGroup()};
   PeerMonitor holder_monitor_;
   Inventory inventory_;
   InventoryLoader loader_;
@@ -182,6 +184,8 @@ class StoredCoflows {
   CopyMirror mirror_;
   CopyReturner returner_;
   CopyHandover handover_;
+  UnusedCopyCollector unused_copy_collector_{services_, transmitter_,      peers_,
+                                             follower_, receiver_monitor_, copies_};
   Repairer repairer_;
   Sender sender_;
   Receiver receiver_;

@@ -17,6 +17,11 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
     const CopyResult result = frame.is_handover ? CopyResult::kRefused : CopyResult::kStored;
     return transmitter_.Post(peer, CopyResultFrame{key, frame.attempt, result, frame.receiver});
   }
+  if (peer != frame.receiver && frame.receiver_state &&
+      unused_copy_collector_.HasErased(key, frame.receiver)) {
+    return transmitter_.Post(
+        peer, CopyResultFrame{key, frame.attempt, CopyResult::kStored, frame.receiver});
+  }
   legacy_reporter_.HandleOffer(peer, key, frame);
   const CopyId id = MakeCopyId(key, frame.receiver, frame.attempt);
   if (peer == frame.receiver) copies_.ConfirmCopies(key, peer);

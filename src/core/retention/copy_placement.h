@@ -1,0 +1,32 @@
+// Keeps the two copies of a flow in different racks.
+//
+// The rule applies while a voter of this host is in another rack, responds and does not drain. The
+// cluster file alone cannot show that, because the hosts of the other racks may have no data
+// directory, or may be lost. Without such a voter the manifests are in one rack too.
+#pragma once
+
+#include "core/replication/witness_group.h"
+
+namespace coflow {
+
+class CopyPlacement {
+ public:
+  CopyPlacement(const NodeServices& services, const WitnessGroup& witnesses)
+      : services_(services), witnesses_(witnesses) {}
+
+  // Whether `peer` is another host in this host's rack.
+  [[nodiscard]] bool IsInOwnRack(HostId peer) const {
+    const NodeOptions& options = services_.options;
+    return peer != options.host && options.membership->domains.ShareRack(options.host, peer);
+  }
+  // Whether it would break the rule if this host and `peer` had the two copies of a flow.
+  [[nodiscard]] bool IsMisplaced(HostId peer) const { return IsInOwnRack(peer) && HasOtherRack(); }
+
+ private:
+  [[nodiscard]] bool HasOtherRack() const;
+
+  const NodeServices& services_;
+  const WitnessGroup& witnesses_;
+};
+
+}  // namespace coflow
