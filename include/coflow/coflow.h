@@ -89,7 +89,7 @@ typedef struct coflow_update {
   uint8_t at_risk;       /* The status may not be known before the deadline. */
   uint8_t finished_late; /* Missed with COFLOW_FINISH_LATE, and now wholly synced. */
   uint8_t is_final;      /* No update follows. */
-  /* With at_risk: a receiver that has stopped responding, or COFLOW_UNKNOWN_HOST. */
+  /* With at_risk: a receiver that is silent or cannot commit, or COFLOW_UNKNOWN_HOST. */
   uint16_t unreachable_host;
 } coflow_update;
 

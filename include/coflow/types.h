@@ -128,7 +128,8 @@ struct StatusUpdate {
   std::optional<Time> deadline;  // Never later than the true deadline; absent while unknown.
   // Missed, at the lead: the flows that no receiver had confirmed.
   std::vector<ExpectedFlow> late_flows;
-  // With at_risk: a receiver of a bulk coflow that has stopped responding to the lead.
+  // With at_risk: a receiver of a bulk coflow that has stopped responding to the lead, or cannot
+  // commit. A watch gets one update for each such host.
   HostId unreachable_host = kUnknownHost;
 };
 

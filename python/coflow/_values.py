@@ -67,7 +67,7 @@ class StatusUpdate:
     is_final: bool
     """No update follows."""
     unreachable_host: int | None = None
-    """With `at_risk`: a receiver that has stopped responding to the lead."""
+    """With `at_risk`: a receiver that has stopped responding to the lead, or cannot commit."""
 
 
 @dataclasses.dataclass(frozen=True, slots=True)

@@ -53,15 +53,17 @@ struct LeadFact {
   std::vector<ReceiverMove> moves;
   // No incarnation can contradict the demotion, so even an old disk may repeat it.
   bool is_demotion_announced = false;
-  uint32_t recorded_move_mask =
-      0;  // A bit for each of `moves` that its old receiver has committed.
+  // A bit for each of `moves` that its old receiver has committed.
+  uint64_t recorded_move_mask = 0;
   // After a success, for each of `moves`: how many flows its target received in all.
   std::vector<uint32_t> target_flow_counts;
+  bool has_move_facts = false;  // Those have the fields about moves, which are then empty here.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, Fixed64{flow_list_digest}, is_acknowledged, deadline, moves);
-    const bool has_counts = Codec::kIsDecoder || !target_flow_counts.empty();
+    const bool has_suffix = Codec::kIsDecoder || has_move_facts;
+    const bool has_counts = has_suffix || !target_flow_counts.empty();
     if (has_counts || is_demotion_announced || recorded_move_mask != 0) {
       SerializeTrailingFields(codec, is_demotion_announced);
       SerializeTrailingFields(codec, recorded_move_mask);
@@ -71,7 +73,21 @@ struct LeadFact {
       SerializeTrailingFields(codec, unfilled_witnesses);
       SerializeTrailingFields(codec, target_flow_counts);
     }
+    if (has_suffix) SerializeTrailingFields(codec, has_move_facts);
     codec.Require(ValidateSpec(spec).has_value());
+  }
+};
+
+// FactKind::kLead, from index 131072: 16 elements of each list of a LeadFact with has_move_facts.
+struct MoveFact {
+  std::vector<ReceiverMove> moves;
+  uint64_t recorded_move_mask = 0;
+  std::vector<uint32_t> target_flow_counts;
+  std::vector<HostId> moved_receivers;  // Of the outcome.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(moves, recorded_move_mask, target_flow_counts, moved_receivers);
   }
 };
 

@@ -7,7 +7,10 @@
 
 namespace coflow {
 
-inline constexpr size_t kMaxMoveCount = 32;
+// A rack's worth. A frame with two lists of that many hosts still fits the smallest MTU.
+inline constexpr size_t kMaxMoveCount = 64;
+// Release 0.6.0 decodes no more.
+inline constexpr size_t kMaxLegacyMoveCount = 32;
 
 // What the lead has announced about a coflow. Each field changes at most once or only grows, so any
 // two views merge without epochs, and any node may relay one.

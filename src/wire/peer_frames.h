@@ -16,15 +16,16 @@ enum class Capability : uint8_t {
   kDirectoryIds,  // Witness sets name directories.
   kHostHealth,    // Acknowledged and declined calls, and shared outliers.
   kSourcePorts,   // A datagram's source port need not be the port on which its host receives.
+  kManyMoves,     // A coflow can have more than kMaxLegacyMoveCount moves.
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {
   return uint64_t{1} << static_cast<int>(capability);
 }
 
-inline constexpr uint64_t kOwnCapabilities = GetCapabilityBit(Capability::kDirectoryIds) |
-                                             GetCapabilityBit(Capability::kHostHealth) |
-                                             GetCapabilityBit(Capability::kSourcePorts);
+inline constexpr uint64_t kOwnCapabilities =
+    GetCapabilityBit(Capability::kDirectoryIds) | GetCapabilityBit(Capability::kHostHealth) |
+    GetCapabilityBit(Capability::kSourcePorts) | GetCapabilityBit(Capability::kManyMoves);
 
 // Asks for a Pong: to verify an incarnation, or to measure the path.
 struct PingFrame {

@@ -121,9 +121,11 @@ struct HostState {
   std::optional<std::vector<FlowId>> late_flows;
   std::optional<FlowStage> late_stage;  // After a miss; see LateReceiver.
   uint32_t assigned_flow_count = 0;     // See ReceiverFact. ReportFrame encodes it.
-  // ReportFrame also encodes these two.
+  // ReportFrame also encodes these three.
   uint64_t manifest_sum = 0;  // Of the synced manifest; for a short coflow, only with `nonce`.
   uint64_t nonce = 0;         // The host has committed its manifest since it got this value.
+  // How often this incarnation has lost or regained its quorum. While it is odd, it cannot commit.
+  uint32_t stall_count = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -160,12 +162,14 @@ struct ReportFrame {
     codec(Fixed64{key}, state, query);
     if (query) SerializeTrailingFields(codec, outcome);
     SerializeTrailingFields(codec, has_late_offer);
-    const bool has_nonce = Codec::kIsDecoder || state.nonce != 0;
+    const bool has_stalls = Codec::kIsDecoder || state.stall_count != 0;
+    const bool has_nonce = has_stalls || state.nonce != 0;
     const bool has_sum = has_nonce || state.manifest_sum != 0;
     if (has_sum || state.assigned_flow_count > 0)
       SerializeTrailingFields(codec, state.assigned_flow_count);
     if (has_sum) SerializeTrailingFields(codec, Fixed64{state.manifest_sum});
     if (has_nonce) SerializeTrailingFields(codec, Fixed64{state.nonce});
+    if (has_stalls) SerializeTrailingFields(codec, state.stall_count);
     codec.Require(!query || (ValidateSpec(query->spec) && ComputeKey(query->spec) == key));
   }
 };
@@ -180,23 +184,26 @@ struct StatusFrame {
   std::optional<Duration> time_since_end;
   std::optional<Time> query_time;      // Of the last query that the lead has from the destination.
   std::optional<uint32_t> flow_count;  // The flows that the destination receives.
-  std::optional<HostId> unreachable_receiver;
+  std::optional<HostId> unreachable_receiver;  // It is silent, or cannot commit.
   // The lead has no clock with the deadline, so `time_left` is only a substitute.
   bool is_deadline_lost = false;
   uint64_t manifest_sum = 0;  // With a success: see AcceptedManifest.
   // Another daemon with the destination's id may have had the list. The destination's manifest
   // counts once it has committed that again, which a replaced daemon cannot, and echoed this value.
   uint64_t nonce = 0;
+  std::vector<HostId> other_unreachable_receivers;  // With higher ids, in ascending order.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
           unreachable_receiver);
-    const bool has_nonce = Codec::kIsDecoder || nonce != 0;
+    const bool has_receivers = Codec::kIsDecoder || !other_unreachable_receivers.empty();
+    const bool has_nonce = has_receivers || nonce != 0;
     const bool has_sum = has_nonce || manifest_sum != 0;
     if (has_sum || is_deadline_lost) SerializeTrailingFields(codec, is_deadline_lost);
     if (has_sum) SerializeTrailingFields(codec, Fixed64{manifest_sum});
     if (has_nonce) SerializeTrailingFields(codec, Fixed64{nonce});
+    if (has_receivers) SerializeTrailingFields(codec, other_unreachable_receivers);
   }
 };
 

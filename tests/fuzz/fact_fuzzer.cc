@@ -28,6 +28,7 @@ void CheckInheritance(FactKind kind, Bytes bytes) {
 
 void CheckValue(Bytes bytes) {
   CheckRoundTrip<LeadFact>(bytes);
+  CheckRoundTrip<MoveFact>(bytes);
   CheckRoundTrip<ReceiverFact>(bytes);
   CheckRoundTrip<RecoveryFact>(bytes);
   CheckRoundTrip<ConversionFact>(bytes);

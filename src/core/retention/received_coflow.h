@@ -75,6 +75,8 @@ class ReceivedCoflow final : public InboundGroup {
   // For a coflow of which the log has flows.
   void RequestList(const CoflowSpec& spec);
   void HandleElection();
+  // See HostState::stall_count.
+  void ReportStalls(uint32_t stall_count);
   void HandleList(const FlowListFrame& frame);
   void HandleOffer(HostId peer, const OfferFrame& frame);
   // Call when a pending release has been made or withdrawn.

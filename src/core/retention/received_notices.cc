@@ -270,6 +270,15 @@ void ReceivedCoflow::CloseSlice() {
                 : std::min(view_->GetDeadline(), services_.now + kBulkTimeout);
 }
 
+// Only the receivers of a bulk coflow can be moved, and a recomputable one needs no commit.
+void ReceivedCoflow::ReportStalls(uint32_t stall_count) {
+  if (!view_ || !CanResume(view_->spec) || state_ >= ReceiveState::kClosing) return;
+  uint32_t& reported_count = view_->host_state.stall_count;
+  if (reported_count == stall_count || (reported_count == 0 && stall_count % 2 == 0)) return;
+  reported_count = stall_count;
+  view_->QueryLead();
+}
+
 // Without this report the lead counts every flow of this host as late.
 void ReceivedCoflow::ReportLateFlows() {
   const HostId lead = view_->spec.lead;

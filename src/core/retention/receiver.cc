@@ -37,6 +37,7 @@ void Receiver::UpdateCoflow(CoflowKey key, Action action) {
   const auto found = coflows_.find(key);
   if (found == coflows_.end()) return;
   action(found->second);
+  if (stall_count_ > 0) found->second.ReportStalls(stall_count_);
   if (!found->second.IsExpired()) return;
   coflows_.erase(found);
   limits_.RemoveEntry(key);
@@ -172,6 +173,14 @@ void Receiver::RetryOffers() {
 
 void Receiver::HandleElection() {
   for (auto& [key, coflow] : coflows_) coflow.HandleElection();
+}
+
+void Receiver::CheckQuorum() {
+  const bool is_stalled = layers_.facts.GetWitnessGroup().GetStallTime() <=
+                          services_.now - services_.options.outcome_timeout;
+  if (is_stalled == (stall_count_ % 2 == 1)) return;
+  ++stall_count_;
+  for (auto& [key, coflow] : coflows_) coflow.ReportStalls(stall_count_);
 }
 
 void Receiver::HandleRecovery() {

@@ -28,6 +28,8 @@ class Receiver {
   // Call once the inventory is recovered.
   void HandleRecovery();
   void HandleElection();
+  // Tells the leads if this host has been without a quorum for outcome_timeout, or has one again.
+  void CheckQuorum();
   // Call after each Poll of the ingress port.
   void HandlePortEvents();
 
@@ -56,6 +58,7 @@ class Receiver {
   const ReceiverLayers layers_;
   ReceiveLimits limits_;
   std::vector<Proposal> proposals_;
+  uint32_t stall_count_ = 0;                     // See HostState.
   std::map<CoflowKey, ViewRef> released_views_;  // See UpdateReleasedView.
   std::map<CoflowKey, ReceivedCoflow> coflows_;
 };

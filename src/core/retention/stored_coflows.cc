@@ -298,6 +298,7 @@ bool StoredCoflows::AnswerClients() {
   shedder_.SendLimits();
   watchers_.SendUpdates();
   receiver_.RetryOffers();
+  receiver_.CheckQuorum();
   return readers_.AnswerRequests();
 }
 

@@ -178,7 +178,9 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   const bool is_response =
       is_decisive && query_time >= first_query_time_ && query_time <= last_query_time_;
   if (is_decisive) {
-    unreachable_receiver_ = frame.unreachable_receiver;
+    unreachable_receivers_ = frame.other_unreachable_receivers;
+    if (frame.unreachable_receiver)
+      unreachable_receivers_.insert(unreachable_receivers_.begin(), *frame.unreachable_receiver);
     EndSilence();
   }
   if (is_response) response_time_ = std::max(response_time_, query_time);

@@ -43,8 +43,8 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   [[nodiscard]] Time GetEarliestEndTime() const { return earliest_end_time_; }
   // See StatusFrame.
   [[nodiscard]] std::optional<uint32_t> GetFlowCount() const { return flow_count_; }
-  [[nodiscard]] std::optional<HostId> GetUnreachableReceiver() const {
-    return unreachable_receiver_;
+  [[nodiscard]] const std::vector<HostId>& GetUnreachableReceivers() const {
+    return unreachable_receivers_;
   }
 
   [[nodiscard]] bool IsMoved(HostId receiver) const { return outcome_.IsMoved(receiver); }
@@ -95,7 +95,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   std::optional<Time> safe_deadline_;
   std::optional<uint32_t> flow_count_;
   bool has_lead_outcome_ = false;  // The lead itself has sent a final or unknown outcome.
-  std::optional<HostId> unreachable_receiver_;
+  std::vector<HostId> unreachable_receivers_;
   Time first_query_time_ = Time::max();
   Time last_query_time_ = Time::min();
   Time change_time_ = Time::min();  // Of the last change of `host_state`.

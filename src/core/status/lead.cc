@@ -1,6 +1,7 @@
 #include "core/status/lead.h"
 
 #include "base/error.h"
+#include "core/status/lead_facts.h"
 
 namespace coflow {
 namespace {
@@ -381,7 +382,7 @@ void Lead::RecoverSlice() {
   for (size_t count = 0; count < kSliceSize / 4 && recovery_cursor_; ++count) {
     const std::optional<CoflowKey> key = facts_.TakeNextKey(recovery_cursor_);
     if (!key || coflows_.contains(*key)) continue;
-    const auto fact = facts_.ReadFact<LeadFact>({*key, FactKind::kLead, 0});
+    const auto fact = ReadLeadFact(facts_.GetTable(), *key);
     const CoflowKey list_owner = GetFlowListKey(*key);
     if (fact && AwaitsClock(*fact)) {
       has_skipped_coflow_ = true;

@@ -1,6 +1,7 @@
 #include "core/status/lead_fact_responder.h"
 
 #include "core/status/accepted_manifests.h"
+#include "core/status/lead_facts.h"
 
 namespace coflow {
 
@@ -11,11 +12,9 @@ void AnswerLeadFactQuery(const Witness& witness, LogWriter& log, Transmitter& tr
   if (table == nullptr) return transmitter.Post(peer, response);
   response.witnesses = table->GetWitnesses();
   response.watermark = table->GetWatermark();
-  const FactChange entry = table->GetCurrentValue({frame.key, FactKind::kLead, 0});
-  if (const auto fact =
-          entry.value ? DecodeValue<LeadFact>(entry.value->GetResidentBytes()) : std::nullopt) {
+  if (const auto fact = ReadLeadFact(*table, frame.key)) {
     const FactVersion watermark = witness.GetOwnerWatermark(frame.lead);
-    response.version = entry.version;
+    response.version = table->GetCurrentValue({frame.key, FactKind::kLead, 0}).version;
     response.outcome = fact->outcome;
     response.outcome.Merge(DescribeMoves(fact->moves));
     response.flow_count = GetTargetFlowCount(fact->moves, fact->target_flow_counts, peer);

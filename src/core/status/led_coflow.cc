@@ -4,6 +4,7 @@
 #include "core/outcome_record.h"
 #include "core/status/accepted_manifests.h"
 #include "core/status/lead.h"
+#include "core/status/lead_facts.h"
 #include "core/status/stored_shedding.h"
 
 namespace coflow {
@@ -150,6 +151,9 @@ void LedCoflow::StartRunning() {
   ++GetServices().metrics.running_lead_coflows;
   SetMonitoring(true);
   CountReceivers();
+  for (const auto& [host, participant] : participants_) {
+    if (participant.stall_count > 0) UpdateReachability(host);
+  }
   list_cursor_ = 0;
   AnnounceMoves();
   DistributeList();
@@ -187,17 +191,13 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
                      "to_host {} is a host from which flows of coflow {} are moved", move.to,
                      spec_.id);
   }
-  if (moves_.size() == kMaxMoveCount) {
-    return MakeError(ErrorCode::kResourceExhausted,
-                     "coflow {} has had {} receivers moved, which is the limit", spec_.id,
-                     kMaxMoveCount);
-  }
-  SetMonitoring(false);
+  if (auto room = CheckMoveLimit(); !room) return tl::unexpected(room.error());
+  if (!list_.receivers.contains(move.to)) lead_.receiver_monitor_.AddHost(move.to);
+  lead_.receiver_monitor_.RemoveHost(move.from);
   moves_.push_back(move);
   list_.MoveFlows(move);
-  SetMonitoring(true);
   CountReceivers();
-  unreachable_receiver_.reset();  // The monitor names any other silent receiver again.
+  EndOutage(move.from);
   WriteFact();
   // No host may learn of a move that a later incarnation might not know.
   ++uncommitted_move_count_;
@@ -212,14 +212,35 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
   return false;
 }
 
-uint32_t LedCoflow::GetUnrecordedMoveMask(HostId receiver) const {
-  static_assert(kMaxMoveCount <= 32);
+Result<> LedCoflow::CheckMoveLimit() const {
+  if (moves_.size() == kMaxMoveCount) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "coflow {} has had {} receivers moved, which is the limit", spec_.id,
+                     kMaxMoveCount);
+  }
+  const Membership& membership = *GetServices().options.membership;
+  for (size_t id = 0; moves_.size() == kMaxLegacyMoveCount && id < membership.link_mbps.size();
+       ++id) {
+    const auto host = static_cast<HostId>(id);
+    if (membership.Contains(host) && lead_.peers_.GetBootId(host) != 0 &&
+        !lead_.peers_.HasCapability(host, Capability::kManyMoves)) {
+      return MakeError(ErrorCode::kResourceExhausted,
+                       "coflow {} has had {} receivers moved, which is the limit while host {} "
+                       "runs release 0.6.0",
+                       spec_.id, kMaxLegacyMoveCount, host);
+    }
+  }
+  return {};
+}
+
+uint64_t LedCoflow::GetUnrecordedMoveMask(HostId receiver) const {
+  static_assert(kMaxMoveCount <= 64);
   const auto move = std::ranges::find(moves_, receiver, &ReceiverMove::from);
-  return move == moves_.end() ? 0 : (uint32_t{1} << (move - moves_.begin())) & ~recorded_move_mask_;
+  return move == moves_.end() ? 0 : (uint64_t{1} << (move - moves_.begin())) & ~recorded_move_mask_;
 }
 
 void LedCoflow::HandleRecordedMove(HostId receiver) {
-  const uint32_t mask = GetUnrecordedMoveMask(receiver);
+  const uint64_t mask = GetUnrecordedMoveMask(receiver);
   if (mask == 0) return;
   recorded_move_mask_ |= mask;
   WriteFact();
@@ -349,6 +370,8 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
       unready_count_ -= int{IsReady(peer)} - int{was_ready};
       unsynced_count_ -= int{IsSynced(peer)} - int{was_synced};
     }
+    participant.stall_count = std::max(participant.stall_count, state.stall_count);
+    if (participant.stall_count > 0) UpdateReachability(peer);
   } else if (state.late_flows && !announced_.IsSuccess() &&
              (std::ranges::count(moves_, peer, &ReceiverMove::to) == 0 ||
               state.assigned_flow_count == list_.GetFlows(peer).size())) {
@@ -403,35 +426,10 @@ void LedCoflow::HandleRestart(HostId peer) {
   found->second.has_echoed_nonce = false;
   found->second.has_restarted = found->second.has_had_list;
   found->second.query_time.reset();
+  if (std::exchange(found->second.stall_count, 0) > 0) UpdateReachability(peer);
   // The other daemon may still replace the manifest, so only a later incarnation can report one.
   found->second.is_superseded = lead_.peers_.HasReturned(peer);
   SendList(peer, 0);
-}
-
-void LedCoflow::UpdateReachability(HostId receiver) {
-  if (state_ != LeadState::kRunning || !list_.receivers.contains(receiver)) return;
-  // It may have released its flows and drained while this host was silent.
-  if (spec_.finish_late && CanResume(spec_) &&
-      !GetServices().options.membership->Contains(receiver))
-    lead_.announcer_.QueryDeputy(key_, receiver, /*is_running=*/true);
-  if (!lead_.receiver_monitor_.IsSilent(receiver)) {
-    outage_notice_times_.erase(receiver);
-    if (unreachable_receiver_ != receiver) return;
-    unreachable_receiver_.reset();
-  } else if (unreachable_receiver_ != receiver) {
-    // An update names one host, so the watchers get time to receive the previous one.
-    const NodeServices& services = GetServices();
-    if (unreachable_receiver_ && (outage_notice_times_.contains(receiver) ||
-                                  services.now < outage_notice_times_.at(*unreachable_receiver_) +
-                                                     services.options.outcome_timeout / 2)) {
-      return;
-    }
-    unreachable_receiver_ = receiver;
-    outage_notice_times_[receiver] = services.now;
-    GetServices().environment.LogWarning(fmt::format(
-        "coflow {} is at risk: its receiver, host {}, does not respond", spec_.id, receiver));
-  }
-  AnnounceToWatchers();
 }
 
 void LedCoflow::AnnounceToWatchers() {
@@ -541,9 +539,9 @@ void LedCoflow::WriteFact() {
   if (decided_.IsFinal(spec_)) deadline.resize(1);
   if (is_deadline_lost_) deadline.push_back({kLostClockId, Time()});
   facts.ClaimFacts(key_, FactKind::kLead);
-  facts.WriteFact({key_, FactKind::kLead, 0},
-                  LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_,
-                           is_demotion_announced_, recorded_move_mask_, target_flow_counts_});
+  WriteLeadFact(facts, key_,
+                {spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_,
+                 is_demotion_announced_, recorded_move_mask_, target_flow_counts_});
 }
 
 void LedCoflow::WriteReceiverFacts() {
@@ -716,10 +714,9 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   } else if (is_moved && uncommitted_move_count_ == 0 && state_ == LeadState::kRunning) {
     frame.flow_count = list_.GetFlows(host).size();
   }
-  if (unreachable_receiver_ &&
-      services.now - lead_.peers_.GetLastHeardTime(*unreachable_receiver_) >
-          services.options.outcome_timeout / 2) {
-    frame.unreachable_receiver = unreachable_receiver_;
+  if (const std::vector<HostId> receivers = ListUnreachableReceivers(); !receivers.empty()) {
+    frame.unreachable_receiver = receivers.front();
+    frame.other_unreachable_receivers.assign(receivers.begin() + 1, receivers.end());
   }
   return frame;
 }

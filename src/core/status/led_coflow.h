@@ -73,7 +73,7 @@ class LedCoflow {
   // Call once the list of an earlier incarnation's coflow is restored.
   void PollReceivers();
   void HandleRestart(HostId peer);
-  // `receiver` has become silent, still is, or responds again.
+  // `receiver` has become silent or stalled, still is, or has recovered.
   void UpdateReachability(HostId receiver);
   // Records the deadline on the clocks of new or rebooted witnesses.
   void HandleClockChange();
@@ -100,6 +100,7 @@ class LedCoflow {
     uint32_t synced_flow_count = 0;
     uint32_t revocation_count = 0;
     uint32_t assigned_flow_count = 0;
+    uint32_t stall_count = 0;
     uint64_t manifest_sum = 0;
     uint64_t nonce = 0;  // See StatusFrame.
     bool has_echoed_nonce = false;
@@ -112,11 +113,20 @@ class LedCoflow {
     std::optional<FlowStage> late_stage;
   };
 
+  // The receivers that are silent or cannot commit.
+  struct Outages {
+    explicit Outages(LedCoflow& coflow)
+        : timer(coflow.GetServices().timers, [&coflow] { coflow.AnnounceOutages(); }) {}
+
+    absl::btree_set<HostId> receivers;
+    Timer timer;
+  };
+
   [[nodiscard]] NodeServices& GetServices() const;
   // Whether the coflow resumes after a restart of the lead.
   [[nodiscard]] bool IsResumable() const { return CanResume(spec_) && WasOpened(); }
   // The bit of the move from `receiver`, or 0 if there is none or that host has recorded it.
-  [[nodiscard]] uint32_t GetUnrecordedMoveMask(HostId receiver) const;
+  [[nodiscard]] uint64_t GetUnrecordedMoveMask(HostId receiver) const;
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
   // Whether an incarnation of `receiver` other than the current one can have sealed a manifest.
@@ -133,6 +143,7 @@ class LedCoflow {
   void HandleRecordedMove(HostId receiver);
   void ScheduleDeadlineCorrection();
   void CorrectDeadline();
+  [[nodiscard]] Result<> CheckMoveLimit() const;
   void CountReceivers();
   void StartRunning();
   void SetMonitoring(bool is_monitoring);
@@ -155,6 +166,12 @@ class LedCoflow {
   // Calls `action` once the facts so far are committed, unless the coflow is gone by then. For a
   // recomputable coflow that is at once.
   void AwaitCommit(std::function<void(LedCoflow&)> action);
+
+  // led_outages.cc has these.
+  [[nodiscard]] bool IsStalled(HostId receiver) const;
+  void EndOutage(HostId receiver);
+  void AnnounceOutages();
+  [[nodiscard]] std::vector<HostId> ListUnreachableReceivers() const;
 
   void AnnounceOutcome(const Outcome& outcome);
   void AnnounceMoves();
@@ -190,7 +207,7 @@ class LedCoflow {
   std::vector<ReceiverMove> moves_;
   std::vector<uint32_t> target_flow_counts_;  // See LeadFact.
   size_t uncommitted_move_count_ = 0;
-  uint32_t recorded_move_mask_ = 0;              // See LeadFact.
+  uint64_t recorded_move_mask_ = 0;              // See LeadFact.
   std::optional<HostId> list_cursor_;            // The receiver that DistributeList has reached.
   std::unique_ptr<FlowListWriter> list_writer_;  // Until the list is committed.
   Time list_write_time_;
@@ -199,8 +216,7 @@ class LedCoflow {
   size_t unsynced_count_ = 0;
   Time sync_time_ = kNever;  // See ConfirmReceivers.
   bool is_egress_ready_ = false;
-  std::optional<HostId> unreachable_receiver_;
-  absl::btree_map<HostId, Time> outage_notice_times_;  // Of the receivers that are still silent.
+  std::unique_ptr<Outages> outages_;  // Null until the first.
 
   std::optional<Query> query_;
   bool has_delayed_flow_ = false;    // A receiver has reported a flow that was sent, and was late.

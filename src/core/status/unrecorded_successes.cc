@@ -1,15 +1,16 @@
 #include "core/status/unrecorded_successes.h"
 
+#include "core/status/lead_facts.h"
 #include "core/status/timing.h"
 
 namespace coflow {
 namespace {
 
-template <typename Value>
-std::optional<Value> ReadLeadFact(const FactTable& table, CoflowKey key, uint32_t index) {
+std::optional<std::vector<HostId>> ReadReceivers(const FactTable& table, CoflowKey key,
+                                                 uint32_t index) {
   const auto found = table.GetFacts().find({key, FactKind::kLead, index});
   if (found == table.GetFacts().end()) return std::nullopt;
-  return DecodeValue<Value>(found->second.value->GetResidentBytes());
+  return DecodeValue<std::vector<HostId>>(found->second.value->GetResidentBytes());
 }
 
 }  // namespace
@@ -24,11 +25,10 @@ void UnrecordedSuccesses::UpdateOwner(HostId lead, const FactTable& table) {
   if (!absent_leads_.insert(lead).second) return;
   for (const auto& [id, entry] : table.GetFacts()) {
     if (id.kind != FactKind::kLead || id.index != 0) continue;
-    const auto fact = ReadLeadFact<LeadFact>(table, id.key, 0);
+    const auto fact = ReadLeadFact(table, id.key);
     if (!fact || !fact->outcome.IsSuccess() || fact->is_acknowledged) continue;
     for (const ReceiverMove move : fact->moves) entries_.emplace(lead, move.from, id.key);
-    for (uint32_t index = 1;
-         const auto receivers = ReadLeadFact<std::vector<HostId>>(table, id.key, index); ++index) {
+    for (uint32_t index = 1; const auto receivers = ReadReceivers(table, id.key, index); ++index) {
       for (const HostId receiver : *receivers) entries_.emplace(lead, receiver, id.key);
     }
   }

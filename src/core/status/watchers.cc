@@ -82,9 +82,9 @@ StatusUpdate Watchers::MakeUpdate(const CoflowView& view) const {
   StatusUpdate update = view.GetOutcome().ToUpdate();
   update.deadline = view.GetSafeDeadline();
   if (update.status == Status::kMissed) update.late_flows = lead_.ListLateFlows(view.key);
-  if (!IsFinalUpdate(view.spec, update)) {
-    update.unreachable_host = view.GetUnreachableReceiver().value_or(kUnknownHost);
-    update.at_risk = update.unreachable_host != kUnknownHost;
+  if (!IsFinalUpdate(view.spec, update) && !view.GetUnreachableReceivers().empty()) {
+    update.unreachable_host = view.GetUnreachableReceivers().front();
+    update.at_risk = true;
   }
   return update;
 }
@@ -119,10 +119,17 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
   watcher.has_seen_running |= !outcome.HasEnded() && view.GetResponseTime() != Time::min();
   const std::optional<StatusUpdate>& last = watcher.last_update;
   const bool is_final = outcome.IsFinal(view.spec);
+  const std::vector<HostId>& receivers = view.GetUnreachableReceivers();
+  const bool have_outages_ended = receivers.empty() && !watcher.named_receivers.empty();
+  std::vector<HostId> new_receivers;
+  if (!is_final) {
+    std::ranges::set_difference(receivers, watcher.named_receivers,
+                                std::back_inserter(new_receivers));
+  }
+  watcher.named_receivers = receivers;
   if (!is_final && last && last->status == outcome.GetStatus() &&
-      (outcome.HasEnded() || view.GetUnreachableReceiver() ||
-       last->deadline == view.GetSafeDeadline()) &&
-      last->unreachable_host == view.GetUnreachableReceiver().value_or(kUnknownHost)) {
+      (outcome.HasEnded() || !receivers.empty() || last->deadline == view.GetSafeDeadline()) &&
+      new_receivers.empty() && !have_outages_ended) {
     return false;
   }
   // The decision and the ending can arrive together, and the watcher still sees both steps.
@@ -140,10 +147,17 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
         handle, StatusUpdate{.status = outcome.decision, .deadline = view.GetSafeDeadline()});
   }
   StatusUpdate update = MakeUpdate(view);
-  watcher.last_update = {.status = update.status,
-                         .deadline = update.deadline,
-                         .unreachable_host = update.unreachable_host};
-  environment.SendReply(handle, std::move(update));
+  watcher.last_update = {.status = update.status, .deadline = update.deadline};
+  if (new_receivers.empty()) {
+    environment.SendReply(handle, std::move(update));
+    return is_final;
+  }
+  // An update names one host. Only the first has the list of late flows, which can be long.
+  for (const HostId receiver : new_receivers) {
+    update.unreachable_host = receiver;
+    environment.SendReply(handle, update);
+    update.late_flows.clear();
+  }
   return is_final;
 }
 

@@ -36,6 +36,7 @@ class Watchers {
     bool was_running;               // The view had not ended at `start_time`.
     bool has_seen_running = false;  // The lead had confirmed that, too.
     std::optional<StatusUpdate> last_update;
+    std::vector<HostId> named_receivers;  // Those whose outage it has been told of.
     // A watch gets at_risk then, unless the lead has told this host the deadline.
     Time notice_time = kNever;
     // A watch that starts with a known deadline gets at_risk if the lead leaves its query of this
