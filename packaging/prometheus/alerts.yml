@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: Stored coflows may not survive the loss of another host. Run `coflow doctor`.
 
+      - alert: CoflowRackLossExposure
+        expr: coflow_rack_exposed_flows > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Stored flows would not survive the loss of one rack. Run `coflow doctor`.
+
       - alert: CoflowCapacityLimited
         expr: avg_over_time(coflow_bottleneck{resource!="link"}[15m]) > 0.5
         for: 10m

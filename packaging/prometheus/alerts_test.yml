@@ -162,6 +162,8 @@ tests:
       - {series: 'coflow_flows_lost_total{instance="bad"}', values: 0+1x30}
       - {series: 'coflow_unrepaired_flows{instance="good"}', values: 0+0x30}
       - {series: 'coflow_unrepaired_flows{instance="bad"}', values: 5+0x30}
+      - {series: 'coflow_rack_exposed_flows{instance="good"}', values: 9+0x5 0+0x25}
+      - {series: 'coflow_rack_exposed_flows{instance="bad"}', values: 9+0x30}
       - {series: 'coflow_lagging_witnesses{instance="good"}', values: 0+0x30}
       - {series: 'coflow_lagging_witnesses{instance="bad"}', values: 0+0x30}
       - {series: 'coflow_catching_up{instance="good"}', values: 0+0x30}
@@ -179,6 +181,12 @@ tests:
           - exp_labels: {severity: warning, instance: bad}
             exp_annotations:
               summary: Stored coflows may not survive the loss of another host. Run `coflow doctor`.
+      - alertname: CoflowRackLossExposure
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations:
+              summary: Stored flows would not survive the loss of one rack. Run `coflow doctor`.
 
   - name: hosts that need an operator
     interval: 1m

@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "cli/admin.h"
 #include "cli/connection.h"
-#include "doctor/checks.h"
+#include "cli/host_reports.h"
 
 namespace coflow {
 namespace {
@@ -75,6 +75,17 @@ class DoctorCommand final : public DaemonCommand {
     return hosts;
   }
 
+  Result<std::vector<Finding>> CheckClusterRacks(AdminClient& admin, HostId local_host) const {
+    const auto hosts = ListLabelledHosts(admin);
+    if (!hosts) return tl::unexpected(hosts.error());
+    std::vector<HostId> ids;
+    if (HasRackLabels(*hosts))
+      std::ranges::transform(*hosts, std::back_inserter(ids), &LabelledHost::id);
+    return HostReporter(admin, local_host, timeout_)
+        .CollectReports(ids, HostAction::kReport)
+        .map([&](const HostReports& reports) { return CheckRacks(*hosts, reports, local_host); });
+  }
+
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
                                const Output& output) override {
     if (timeout_ == Duration::zero()) {
@@ -85,16 +96,18 @@ class DoctorCommand final : public DaemonCommand {
     std::ranges::copy(CheckNetwork(info), std::back_inserter(findings));
     const auto peers = SelectPeers(admin, info.at("host_id"), findings);
     if (!peers) return tl::unexpected(peers.error());
-    const auto probe = [&](const ProbeRequest& request) {
-      return ExecuteAdmin(admin, AdminCommand::kProbe, request)
-          .map([](const nlohmann::json& result) { return result.get<ProbeResult>(); });
-    };
-    const auto peer_findings = CheckPeers(*peers, probe, timeout_);
+    const auto peer_findings = CheckPeers(*peers, MakeProbeFunction(admin), timeout_);
     if (!peer_findings) return tl::unexpected(peer_findings.error());
     std::ranges::copy(CheckDisk(info.at("data_directory").get<std::string>()),
                       std::back_inserter(findings));
     std::ranges::copy(CheckCapacity(info), std::back_inserter(findings));
     std::ranges::copy(*peer_findings, std::back_inserter(findings));
+    // A check of some hosts says nothing about the cluster.
+    if (peers_.empty()) {
+      const auto rack_findings = CheckClusterRacks(admin, info.at("host_id"));
+      if (!rack_findings) return tl::unexpected(rack_findings.error());
+      std::ranges::copy(*rack_findings, std::back_inserter(findings));
+    }
     return PrintFindings(findings, output);
   }
 
@@ -105,7 +118,7 @@ class DoctorCommand final : public DaemonCommand {
 
 const CommandRegistrar<DoctorCommand> kDoctor(
     "doctor", CommandGroup::kInspection,
-    "Check the quorum, peers, keys, MTU, DSCP, buffers and the disk");
+    "Check the quorum, racks, peers, keys, MTU, DSCP, buffers and the disk");
 
 }  // namespace
 }  // namespace coflow

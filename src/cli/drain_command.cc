@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -6,6 +7,7 @@
 #include "base/error.h"
 #include "cli/admin.h"
 #include "cli/description.h"
+#include "cli/host_reports.h"
 #include "cli/progress.h"
 #include "cli/quantity.h"
 #include "core/counters.h"
@@ -14,53 +16,111 @@ namespace coflow {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+// For each request to the hosts of a rack.
+constexpr Duration kRemoteTimeout = std::chrono::seconds(2);
 
-// What would be lost if the host were removed. It covers every user's coflows.
-struct HeldWork {
-  uint64_t running_lead_coflows = 0;
-  uint64_t unrecorded_outcomes = 0;
-  uint64_t inbound_coflows = 0;
-  uint64_t outbound_coflows = 0;
-  uint64_t sending_coflows = 0;
-  uint64_t required_copies = 0;
-  uint64_t stored_bytes = 0;
-  uint64_t witnessed_hosts = 0;
-  uint64_t catching_up = 0;  // Until then, the host does not know what it holds.
-  uint64_t running_gathers = 0;
-  uint64_t orphaned_flows = 0;  // Included in the coflows and the copies.
-  uint64_t unanswered_calls = 0;
-  bool awaits_gathers = true;
+// What would be lost if one host were removed.
+struct DrainingHost {
+  std::string name;
+  std::optional<HostReport> report;  // Absent while the host is silent.
+  bool has_started = false;
+  int64_t cutoff_uptime_ns = INT64_MAX;
 
-  [[nodiscard]] uint64_t CountNonGatherItems() const {
-    return CountDrainWork(*this) + unanswered_calls;
+  Result<> ApplyReport(const HostReport& new_report) {
+    if (!new_report.fencing_error.empty())
+      return tl::unexpected(Error{ErrorCode::kUnavailable, new_report.fencing_error});
+    if (!new_report.drain_error.empty()) {
+      return MakeError(ErrorCode::kConflict, "{}. The host keeps draining until `coflow undrain`",
+                       new_report.drain_error);
+    }
+    if (!new_report.is_draining) {
+      return MakeError(ErrorCode::kConflict,
+                       "host {} has stopped draining, after `coflow undrain` or a restart", name);
+    }
+    has_started = true;
+    report = new_report;
+    // Jobs may start gathers without a pause, so only those count that started before the other
+    // work had ended. The daemon's stop finishes the later ones.
+    if (CountDrainWork(new_report) + new_report.unanswered_calls == 0)
+      cutoff_uptime_ns = std::min(cutoff_uptime_ns, new_report.uptime_ns);
+    return {};
   }
   [[nodiscard]] uint64_t CountItems() const {
-    return CountNonGatherItems() + (awaits_gathers ? running_gathers : 0);
+    if (!report) return 1;
+    return CountDrainWork(*report) + report->unanswered_calls +
+           (report->earliest_gather_start_ns <= cutoff_uptime_ns ? report->running_gathers : 0);
   }
-  [[nodiscard]] std::string Describe() const {
-    if (catching_up != 0) return "has not caught up with its witnesses";
+  [[nodiscard]] std::string DescribeWork() const {
+    if (!report) return "does not respond";
+    const HostReport& work = *report;
+    if (work.catching_up != 0) return "has not caught up with its witnesses";
     return fmt::format(
         "leads {} and {}, announces {}, receives {} ({}), sends {}, holds second copies of {}, is "
-        "a "
-        "witness of {}, runs {}{}",
-        DescribeCount(running_lead_coflows, "coflow"), DescribeCount(running_gathers, "gather"),
-        DescribeCount(unrecorded_outcomes, "outcome"), inbound_coflows, FormatSize(stored_bytes),
-        sending_coflows, DescribeCount(required_copies, "flow"),
-        DescribeCount(witnessed_hosts, "host"), DescribeCount(unanswered_calls, "call"),
-        orphaned_flows == 0 ? ""
-                            : fmt::format(", keeps {} (see `coflow orphans`)",
-                                          DescribeCount(orphaned_flows, "orphan")));
+        "a witness of {}, runs {}{}",
+        DescribeCount(work.running_lead_coflows, "coflow"),
+        DescribeCount(work.running_gathers, "gather"),
+        DescribeCount(work.unrecorded_outcomes, "outcome"), work.inbound_coflows,
+        FormatSize(work.stored_bytes), work.sending_coflows,
+        DescribeCount(work.required_copies, "flow"), DescribeCount(work.witnessed_hosts, "host"),
+        DescribeCount(work.unanswered_calls, "call"),
+        work.orphaned_flows == 0 ? ""
+                                 : fmt::format(", keeps {} (see `coflow orphans`)",
+                                               DescribeCount(work.orphaned_flows, "orphan")));
+  }
+  [[nodiscard]] std::string DescribeResult() const {
+    if (CountItems() == 0) return name + ": drained\n";
+    if (!report) return name + ": does not respond\n";
+    return fmt::format("{}: still draining: {}; see `coflow top --all`{}\n", name, DescribeWork(),
+                       report->unrecorded_outcomes == 0
+                           ? ""
+                           : "; an outcome waits for a present or moved receiver, so start that "
+                             "host or list it in removed_host_ids");
+  }
+  [[nodiscard]] nlohmann::json ToJson() const {
+    nlohmann::json json = report ? nlohmann::json(*report) : nlohmann::json::object();
+    for (const char* key : {"uptime_ns", "earliest_gather_start_ns", "labels_digest",
+                            "fencing_error", "drain_error"}) {
+      json.erase(key);
+    }
+    json.update({{"host", name}, {"is_drained", CountItems() == 0}});
+    return json;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeldWork, running_lead_coflows, unrecorded_outcomes,
-                                                inbound_coflows, outbound_coflows, sending_coflows,
-                                                required_copies, stored_bytes, witnessed_hosts,
-                                                catching_up, running_gathers, orphaned_flows)
 
-class DrainCommand final : public DaemonCommand {
+// Acts on the local host, or on every host of a rack.
+class RackCommand : public DaemonCommand {
+ protected:
+  void AddOptions(CLI::App& app) override {
+    app.add_option("--rack", rack_, "Act on every host with this rack label, not on this host")
+        ->type_name("RACK");
+    DaemonCommand::AddOptions(app);
+  }
+
+  // Returns the names by id.
+  Result<std::map<HostId, std::string>> SelectHosts(AdminClient& admin,
+                                                    const nlohmann::json& info) const {
+    std::map<HostId, std::string> names;
+    if (!rack_) {
+      names[info.at("host_id")] = info.at("host_name");
+      return names;
+    }
+    const auto hosts = ListLabelledHosts(admin);
+    if (!hosts) return tl::unexpected(hosts.error());
+    for (const LabelledHost& host : *hosts) {
+      if (!host.rack.empty() && absl::EqualsIgnoreCase(host.rack, *rack_))
+        names[host.id] = host.name;
+    }
+    if (!names.empty()) return names;
+    return MakeError(ErrorCode::kNotFound, "the daemon has loaded no host with rack {:?}", *rack_);
+  }
+
+  std::optional<std::string> rack_;
+};
+
+class DrainCommand final : public RackCommand {
   void AddOptions(CLI::App& app) override {
     AddDurationOption(app, "-t,--timeout", timeout_, "How long to wait; 0 to only start draining");
-    DaemonCommand::AddOptions(app);
+    RackCommand::AddOptions(app);
     app.footer(
         "The host refuses new calls, and to lead or receive new stored coflows, until `coflow\n"
         "undrain` or a restart. It still leads gathers and sends flows. The command waits until\n"
@@ -71,74 +131,109 @@ class DrainCommand final : public DaemonCommand {
         "Needs root or the daemon's user.");
   }
 
+  Result<> ApplyReports(const std::vector<HostId>& ids, const Result<HostReports>& reports) {
+    if (!reports) return tl::unexpected(reports.error());
+    for (const HostId id : ids) hosts_.at(id).report.reset();
+    for (const auto& [id, report] : *reports) {
+      if (auto applied = hosts_.at(id).ApplyReport(report); !applied) return applied;
+    }
+    return {};
+  }
+
+  // Also starts the drain of each host that has not responded so far.
+  Result<> SampleHosts(HostReporter& reporter, bool is_confirmed) {
+    std::vector<HostId> started_ids;
+    std::vector<HostId> new_ids;
+    for (const auto& [id, host] : hosts_) (host.has_started ? started_ids : new_ids).push_back(id);
+    return ApplyReports(new_ids, reporter.CollectReports(new_ids, HostAction::kDrain))
+        .and_then([&] {
+          return ApplyReports(started_ids,
+                              is_confirmed
+                                  ? reporter.CollectConfirmedReports(started_ids)
+                                  : reporter.CollectReports(started_ids, HostAction::kReport));
+        });
+  }
+
+  [[nodiscard]] uint64_t CountItems() const {
+    uint64_t count = 0;
+    for (const auto& [id, host] : hosts_) count += host.CountItems();
+    return count;
+  }
+
+  [[nodiscard]] std::string DescribeProgress() const {
+    const auto busiest = std::ranges::max_element(
+        hosts_, {}, [](const auto& entry) { return entry.second.CountItems(); });
+    return (rack_ ? busiest->second.name + " " : "") + busiest->second.DescribeWork();
+  }
+
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
                                const Output& output) override {
-    if (const auto started = ExecuteAdmin(admin, AdminCommand::kDrain); !started) {
+    const auto names = SelectHosts(admin, info);
+    if (!names) return tl::unexpected(names.error());
+    for (const auto& [id, name] : *names) hosts_[id].name = name;
+    HostReporter reporter(admin, info.at("host_id"), kRemoteTimeout);
+    if (auto started = SampleHosts(reporter, /*is_confirmed=*/false); !started)
       return tl::unexpected(started.error());
-    }
     const Time deadline = Clock::now() + timeout_;
     ProgressDisplay progress(output);
-    uint64_t max_count = 0;
-    HeldWork work;
-    int64_t cutoff_uptime_ns = INT64_MAX;
+    uint64_t max_count = 1;
     while (true) {
       // The hosts that have taken over may have failed since, so the last sample confirms them.
-      const bool is_confirmed = work.CountItems() == 0;
-      const auto sample =
-          is_confirmed ? GetConfirmedInfo(admin) : ExecuteAdmin(admin, AdminCommand::kGetInfo);
-      if (!sample) return tl::unexpected(sample.error());
-      if (sample->contains("fencing_error"))
-        return tl::unexpected(Error{ErrorCode::kUnavailable, sample->at("fencing_error")});
-      if (sample->contains("drain_error")) {
-        return MakeError(ErrorCode::kConflict, "{}. The host keeps draining until `coflow undrain`",
-                         sample->at("drain_error").get<std::string>());
-      }
-      work = sample->at("node").get<HeldWork>();
-      for (const nlohmann::json& service : sample->at("services")) {
-        work.unanswered_calls += service.at("running_calls").get<uint64_t>() +
-                                 service.at("queued_calls").get<uint64_t>();
-      }
-      // Jobs may start gathers without a pause, so only those count that started before the other
-      // work had ended. The daemon's stop finishes the later ones.
-      if (work.CountNonGatherItems() == 0)
-        cutoff_uptime_ns = std::min(cutoff_uptime_ns, sample->at("uptime_ns").get<int64_t>());
-      work.awaits_gathers =
-          sample->value("earliest_gather_start_ns", INT64_MAX) <= cutoff_uptime_ns;
-      if (work.CountItems() == 0 ? is_confirmed : Clock::now() >= deadline) break;
-      max_count = std::max(max_count, work.CountItems());
-      progress.Update(1 - static_cast<double>(work.CountItems()) / static_cast<double>(max_count),
-                      work.Describe());
+      const bool is_confirmed = CountItems() == 0;
+      if (auto sampled = SampleHosts(reporter, is_confirmed); !sampled)
+        return tl::unexpected(sampled.error());
+      if (CountItems() == 0 ? is_confirmed : Clock::now() >= deadline) break;
+      max_count = std::max(max_count, CountItems());
+      progress.Update(1 - static_cast<double>(CountItems()) / static_cast<double>(max_count),
+                      DescribeProgress());
       std::this_thread::sleep_for(kPollInterval);
     }
     progress.Clear();
-    const bool is_drained = work.CountItems() == 0;
-    const std::string host = info.at("host_name");
-    const std::string_view remedy =
-        work.unrecorded_outcomes == 0
-            ? ""
-            : "; an outcome waits for a present or moved receiver, so start that host or list it "
-              "in removed_host_ids";
-    nlohmann::json json = work;
-    json.update(
-        {{"host", host}, {"is_drained", is_drained}, {"unanswered_calls", work.unanswered_calls}});
-    output.PrintResult(json, is_drained
-                                 ? host + ": drained"
-                                 : fmt::format("{}: still draining: {}; see `coflow top --all`{}",
-                                               host, work.Describe(), remedy));
+    const bool is_drained = CountItems() == 0;
+    nlohmann::json results = nlohmann::json::array();
+    std::string text;
+    for (const auto& [id, host] : hosts_) {
+      results.push_back(host.ToJson());
+      text += host.DescribeResult();
+    }
+    output.PrintResult(
+        rack_ ? nlohmann::json{{"rack", *rack_}, {"is_drained", is_drained}, {"hosts", results}}
+              : results.front(),
+        text);
     return is_drained ? ExitCode::kSuccess : ExitCode::kCheckFailed;
   }
 
   Duration timeout_ = std::chrono::minutes(10);
+  std::map<HostId, DrainingHost> hosts_;
 };
 
-class UndrainCommand final : public DaemonCommand {
+class UndrainCommand final : public RackCommand {
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
                                const Output& output) override {
-    return ExecuteAdmin(admin, AdminCommand::kUndrain).map([&](const nlohmann::json& /*result*/) {
-      const std::string host = info.at("host_name");
-      output.PrintResult({{"host", host}, {"is_draining", false}}, host + ": serving");
-      return ExitCode::kSuccess;
-    });
+    const auto names = SelectHosts(admin, info);
+    if (!names) return tl::unexpected(names.error());
+    std::vector<HostId> ids;
+    for (const auto& [id, name] : *names) ids.push_back(id);
+    const auto reports = HostReporter(admin, info.at("host_id"), kRemoteTimeout)
+                             .CollectReports(ids, HostAction::kUndrain);
+    if (!reports) return tl::unexpected(reports.error());
+    nlohmann::json results = nlohmann::json::array();
+    std::string text;
+    std::vector<std::string> silent_hosts;
+    for (const auto& [id, name] : *names) {
+      if (!reports->contains(id)) silent_hosts.push_back(name);
+      results.push_back({{"host", name}, {"is_draining", false}});
+      text += name + ": serving\n";
+    }
+    if (!silent_hosts.empty()) {
+      return MakeError(
+          ErrorCode::kUnavailable,
+          "no response from {}, which may still drain; the other hosts of the rack serve",
+          AbbreviateNames(silent_hosts));
+    }
+    output.PrintResult(
+        rack_ ? nlohmann::json{{"rack", *rack_}, {"hosts", results}} : results.front(), text);
+    return ExitCode::kSuccess;
   }
 };
 

@@ -3,9 +3,11 @@
 
 #include <algorithm>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "base/error.h"
+#include "base/payload.h"
 #include "config/key_file.h"
 
 namespace coflow {
@@ -97,6 +99,17 @@ std::shared_ptr<Membership> BuildMembership(const ClusterConfig& config) {
   membership->share_weights = config.share_weights;
   membership->removed_hosts = config.removed_host_ids;
   return membership;
+}
+
+uint64_t ComputeLabelsDigest(const ClusterConfig& config) {
+  uint64_t digest = 0;
+  for (const HostConfig& host : config.hosts) {
+    if (host.labels == HostLabels{}) continue;
+    const std::string text =
+        absl::AsciiStrToLower(fmt::format("{} {} {}", host.id, host.labels.rack, host.labels.zone));
+    digest += ComputeChecksum(std::as_bytes(std::span(text)));
+  }
+  return digest;
 }
 
 Result<NodeOptions> BuildNodeOptions(const ClusterConfig& config, HostId host) {

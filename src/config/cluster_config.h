@@ -79,6 +79,8 @@ std::string FormatClusterConfig(const ClusterConfig& config);
 Result<> SaveClusterConfig(const ClusterConfig& config, const std::filesystem::path& path);
 
 std::shared_ptr<Membership> BuildMembership(const ClusterConfig& config);
+// Equal for two files that give the same hosts the same racks and zones; 0 without labels.
+uint64_t ComputeLabelsDigest(const ClusterConfig& config);
 // The caller still sets boot_id, clock_id, and socket_buffer_bytes from Link::GetReceiveCapacity.
 Result<NodeOptions> BuildNodeOptions(const ClusterConfig& config, HostId host);
 

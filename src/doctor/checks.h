@@ -2,11 +2,10 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <span>
 
 #include "coflow/client.h"
-#include "doctor/prober.h"
+#include "doctor/probe_client.h"
 
 namespace coflow {
 
@@ -19,7 +18,24 @@ struct Finding {
   std::string remedy;  // Empty if the severity is kOk.
 };
 
-using ProbeFunction = std::function<Result<ProbeResult>(const ProbeRequest&)>;
+// An entry of AdminCommand::kListHosts.
+struct LabelledHost {
+  HostId id = 0;
+  std::string name;
+  std::string rack;  // Empty without a label.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LabelledHost, id, name, rack)
+
+using HostReports = std::map<HostId, HostReport>;
+
+// With fewer, some rack has most of a host's voters.
+inline constexpr size_t kMinRackCount = 3;
+
+bool HasRackLabels(std::span<const LabelledHost> hosts);
+// Whether the stored data of `hosts` would survive the loss of any one rack. If HasRackLabels,
+// `reports` has the local host and each other one that has responded.
+std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostReports& reports,
+                                HostId local_host);
 
 // Reachability, matching settings and keys, path MTU, and DSCP preservation. A peer is silent after
 // `timeout`, in which it is probed several times.

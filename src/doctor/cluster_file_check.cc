@@ -13,8 +13,6 @@
 namespace coflow {
 namespace {
 
-constexpr size_t kMaxListedDifferenceCount = 8;
-
 // The values in a result of FormatClusterConfig, by names such as "mtu" and "address of id 2".
 std::map<std::string, std::string> ListFormattedSettings(const std::string& text) {
   constexpr std::string_view kSeparator = " = ";
@@ -99,13 +97,10 @@ Finding CheckClusterFile(const std::string& path, const nlohmann::json& listing,
     return {"cluster_file", Severity::kOk,
             path + " is valid and has the daemon's hosts, settings and keys"};
   }
-  if (const size_t count = differences.size(); count > kMaxListedDifferenceCount) {
-    differences.resize(kMaxListedDifferenceCount);
-    differences.push_back(fmt::format("and {} more", count - kMaxListedDifferenceCount));
-  }
-  return {"cluster_file", Severity::kWarning,
-          fmt::format("{} and the daemon differ in {}", path, fmt::join(differences, ", ")),
-          "Run `coflow reload`, and restart coflowd if that reports a change that needs it."};
+  return {
+      "cluster_file", Severity::kWarning,
+      fmt::format("{} and the daemon differ in {}", path, AbbreviateNames(std::move(differences))),
+      "Run `coflow reload`, and restart coflowd if that reports a change that needs it."};
 }
 
 }  // namespace coflow

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <random>
-#include <thread>
 
 #include "base/queues.h"
 #include "base/units.h"
@@ -13,13 +11,7 @@
 namespace coflow {
 namespace {
 
-constexpr int kAttemptCount = 5;
-// Paces full batches to 100 Mbps, so that their replies do not overflow a port buffer.
-constexpr Duration kBatchInterval = std::chrono::milliseconds(2);
 constexpr std::array<uint32_t, 7> kCommonMtus{4000, 1500, 1460, 1420, 1400, 1280, 576};
-constexpr size_t kMaxListedHostCount = 8;
-
-using Replies = std::map<HostId, ProbeReply>;
 
 std::vector<int> ListKeyIds(const HostSettings& settings) {
   std::vector<int> ids;
@@ -52,12 +44,12 @@ std::optional<std::string> CompareSecrets(const HostSettings& remote, const Host
 class PeerChecker {
  public:
   PeerChecker(std::span<const HostInfo> peers, const ProbeFunction& probe, Duration timeout)
-      : probe_(probe), timeout_(timeout) {
+      : client_(probe, timeout) {
     for (const HostInfo& peer : peers) names_[peer.id] = peer.name;
   }
 
   Result<std::vector<Finding>> RunChecks() {
-    const Replies replies = CheckReachability();
+    const ProbeReplies replies = CheckReachability();
     if (!replies.empty()) {
       std::vector<HostId> reachable;
       for (const auto& [host, reply] : replies) reachable.push_back(host);
@@ -65,53 +57,21 @@ class PeerChecker {
       CheckMtu(reachable);
       CheckDscp(reachable);
     }
-    if (error_) return tl::unexpected(*error_);
+    if (const std::optional<Error>& error = client_.GetError()) return tl::unexpected(*error);
     return std::move(findings_);
   }
 
  private:
   // Leaves in `pending` the hosts that never answered.
-  Replies ProbeHosts(std::vector<HostId>& pending, uint32_t queue, uint32_t packet_bytes) {
-    Replies replies;
-    ProbeRequest request{.token = random_(), .queue = queue, .packet_bytes = packet_bytes};
-    const size_t host_count = pending.size();
-    for (int attempt = 0; attempt < kAttemptCount && !pending.empty() && !error_; ++attempt) {
-      std::span<const HostId> unsent = pending;
-      Time deadline = kNever;
-      while (replies.size() < host_count && Clock::now() < deadline && !error_) {
-        const auto batch = unsent.first(std::min(unsent.size(), kMaxProbeHostCount));
-        unsent = unsent.subspan(batch.size());
-        if (!batch.empty() && unsent.empty()) deadline = Clock::now() + timeout_ / kAttemptCount;
-        request.hosts.assign(batch.begin(), batch.end());
-        CollectReplies(request, replies);
-        std::this_thread::sleep_for(kBatchInterval);
-      }
-      request.hosts.clear();
-      CollectReplies(request, replies);  // In case this process was descheduled.
-      std::erase_if(pending, [&](HostId host) { return replies.contains(host); });
-    }
-    return replies;
-  }
-
-  void CollectReplies(const ProbeRequest& request, Replies& replies) {
-    const Result<ProbeResult> result = probe_(request);
-    if (!result) {
-      error_ = result.error();
-      return;
-    }
-    settings_ = result->settings;
-    for (const ProbeReply& reply : result->replies) replies.emplace(reply.host, reply);
+  ProbeReplies ProbeHosts(std::vector<HostId>& pending, uint32_t queue, uint32_t packet_bytes) {
+    return client_.ProbeHosts(pending, {.queue = queue, .packet_bytes = packet_bytes});
   }
 
   [[nodiscard]] std::string ListHosts(std::span<const HostId> hosts) const {
     std::vector<std::string> names;
-    for (const HostId host : hosts.first(std::min(hosts.size(), kMaxListedHostCount))) {
-      names.push_back(names_.at(host));
-    }
-    if (names.size() < hosts.size()) {
-      names.push_back(fmt::format("and {} more", hosts.size() - names.size()));
-    }
-    return fmt::format("{}", fmt::join(names, ", "));
+    names.reserve(hosts.size());
+    for (const HostId host : hosts) names.push_back(names_.at(host));
+    return AbbreviateNames(std::move(names));
   }
 
   // Adds one finding for each distinct problem, or else `ok_message`.
@@ -124,10 +84,10 @@ class PeerChecker {
     }
   }
 
-  Replies CheckReachability() {
+  ProbeReplies CheckReachability() {
     std::vector<HostId> silent;
     for (const auto& [host, name] : names_) silent.push_back(host);
-    Replies replies = ProbeHosts(silent, kControlQueue, 0);
+    ProbeReplies replies = ProbeHosts(silent, kControlQueue, 0);
     if (!silent.empty()) {
       findings_.push_back(
           {"peers", Severity::kFailure,
@@ -150,7 +110,7 @@ class PeerChecker {
     return replies;
   }
 
-  void CheckSettings(const Replies& replies) {
+  void CheckSettings(const ProbeReplies& replies) {
     const auto describe = [](const HostSettings& settings) {
       return fmt::format("{} hosts, DSCP {} and mtu {}", settings.host_count,
                          fmt::join(settings.dscp_map, "/"), settings.mtu);
@@ -220,12 +180,9 @@ class PeerChecker {
                 "all 4 classes arrive unchanged in both directions");
   }
 
-  const ProbeFunction& probe_;
-  const Duration timeout_;
+  ProbeClient client_;
+  const HostSettings& settings_ = client_.GetLocalSettings();
   std::map<HostId, std::string> names_;
-  std::mt19937_64 random_{std::random_device()()};
-  HostSettings settings_;
-  std::optional<Error> error_;  // The first failure of `probe_` ends all probing.
   std::vector<Finding> findings_;
 };
 

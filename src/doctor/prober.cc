@@ -12,8 +12,11 @@ namespace {
 
 constexpr uint8_t kProbeVersion = 1;
 constexpr size_t kMaxStoredReplyCount = 4096;
+// A reply then fits the smallest MTU.
+constexpr size_t kMaxReportedErrorSize = 160;
 
-// Follows the tag. After it come the keys' fingerprints, which 0.5.0 omits, and zeros as padding.
+// Follows the tag. After it come the keys' fingerprints, which 0.5.0 omits, `action` and `report`,
+// which 0.6.0 omits, and zeros as padding.
 struct ProbeMessage {
   uint8_t version = kProbeVersion;
   bool is_reply = false;
@@ -22,6 +25,8 @@ struct ProbeMessage {
   uint8_t queue = 0;
   uint8_t received_dscp = 0;
   HostSettings settings;
+  HostAction action = HostAction::kNone;
+  std::optional<HostReport> report;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -32,8 +37,8 @@ struct ProbeMessage {
 };
 
 void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t min_size) {
-  std::vector<std::byte> plaintext =
-      Encode(Prober::kTag, message, message.settings.key_fingerprints);
+  std::vector<std::byte> plaintext = Encode(
+      Prober::kTag, message, message.settings.key_fingerprints, message.action, message.report);
   const MutableBytes output = link.ReserveDatagram();
   plaintext.resize(std::clamp(min_size, plaintext.size(), output.size()));
   CopyBytes(plaintext, output.data());
@@ -73,22 +78,33 @@ void Prober::SetPeers(const LinkPeers& peers) {
   }
 }
 
-void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram) {
+void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram,
+                            absl::FunctionRef<HostReport(HostAction)> take_action) {
   ProbeMessage message;
   Decoder decoder(datagram.plaintext.subspan(1));
   decoder(message);
-  if (decoder.GetRemainingSize() > 0) decoder(message.settings.key_fingerprints);
-  if (!decoder.IsValid()) return;
+  SerializeTrailingFields(decoder, message.settings.key_fingerprints);
+  SerializeTrailingFields(decoder, message.action);
+  SerializeTrailingFields(decoder, message.report);
+  if (!decoder.IsValid() || message.action > HostAction::kUndrain) return;
   if (message.is_reply) {
     if (replies_.size() == kMaxStoredReplyCount) replies_.pop_front();
-    replies_.emplace_back(message.token,
-                          ProbeReply{datagram.peer, (Clock::now() - message.send_time).count(),
-                                     message.received_dscp, datagram.dscp, message.settings});
+    replies_.emplace_back(
+        message.token,
+        ProbeReply{datagram.peer, (Clock::now() - message.send_time).count(), message.received_dscp,
+                   datagram.dscp, message.settings, message.report.has_value(),
+                   message.report.value_or(HostReport{})});
     return;
   }
   message.is_reply = true;
   message.received_dscp = datagram.dscp;
   message.settings = settings_;
+  message.report.reset();
+  if (message.action != HostAction::kNone) {
+    HostReport& report = message.report.emplace(take_action(message.action));
+    for (std::string* error : {&report.fencing_error, &report.drain_error})
+      error->resize(std::min(error->size(), kMaxReportedErrorSize));
+  }
   SendMessage(link, datagram.peer, message, datagram.plaintext.size());
 }
 
@@ -109,7 +125,8 @@ Result<ProbeResult> Prober::Probe(Link& link, const ProbeRequest& request) {
   const ProbeMessage message{.token = request.token,
                              .send_time = Clock::now(),
                              .queue = static_cast<uint8_t>(request.queue),
-                             .settings = settings_};
+                             .settings = settings_,
+                             .action = request.action};
   const size_t size = std::max(request.packet_bytes, overhead_bytes_) - overhead_bytes_;
   for (const HostId host : request.hosts) SendMessage(link, host, message, size);
 

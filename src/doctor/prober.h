@@ -1,10 +1,14 @@
-// The daemon's part of `coflow doctor`: echo datagrams on the real link, beside the protocol core.
-// It has no timers; the doctor paces, repeats and collects probes through AdminCommand::kProbe.
+// The daemon's part of `coflow doctor` and `drain --rack`: echo datagrams on the real link, beside
+// the protocol core. It has no timers; the doctor paces, repeats and collects probes through
+// AdminCommand::kProbe.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "doctor/host_report.h"
 #include "net/link.h"
 
 namespace coflow {
@@ -31,9 +35,24 @@ struct ProbeRequest {
   uint64_t token = 0;         // Selects the replies that are returned.
   std::vector<HostId> hosts;  // At most kMaxProbeHostCount; empty to collect replies only.
   uint32_t queue = 0;
-  uint32_t packet_bytes = 0;  // The IP size, in both directions; 0 for the smallest.
+  uint32_t packet_bytes = 0;              // The IP size, in both directions; 0 for the smallest.
+  HostAction action = HostAction::kNone;  // Of each of `hosts`.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeRequest, token, hosts, queue, packet_bytes)
+
+inline void to_json(nlohmann::json& json,
+                    const ProbeRequest& request) {  // NOLINT: nlohmann's name.
+  json = {{"token", request.token},
+          {"hosts", request.hosts},
+          {"queue", request.queue},
+          {"packet_bytes", request.packet_bytes},
+          {"action", request.action}};
+}
+
+// The command of release 0.6.0 sends no action.
+inline void from_json(const nlohmann::json& json, ProbeRequest& request) {  // NOLINT: the same.
+  request = {json.at("token"), json.at("hosts").get<std::vector<HostId>>(), json.at("queue"),
+             json.at("packet_bytes"), json.value("action", HostAction::kNone)};
+}
 
 struct ProbeReply {
   HostId host = kUnknownHost;
@@ -41,8 +60,11 @@ struct ProbeReply {
   uint8_t outbound_dscp = 0;  // Of the probe, at the peer.
   uint8_t inbound_dscp = 0;   // Of the reply, at this host.
   HostSettings settings;
+  bool has_report = false;  // The request had an action, and the host does not run 0.6.0.
+  HostReport report;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeReply, host, rtt_ns, outbound_dscp, inbound_dscp, settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProbeReply, host, rtt_ns, outbound_dscp,
+                                                inbound_dscp, settings, has_report, report)
 
 struct ProbeResult {
   HostSettings settings;            // This host's.
@@ -59,8 +81,10 @@ class Prober {
   void Configure(const LinkOptions& options);
   // Call at each reload.
   void SetPeers(const LinkPeers& peers);
-  // For a datagram that IsProbe, and that has passed Node::AcceptDatagram.
-  void HandleDatagram(Link& link, const ReceivedDatagram& datagram);
+  // For a datagram that IsProbe, and that has passed Node::AcceptDatagram. Its sender has the
+  // cluster key, and so may request any action.
+  void HandleDatagram(Link& link, const ReceivedDatagram& datagram,
+                      absl::FunctionRef<HostReport(HostAction)> take_action);
   // Sends only to hosts in the cluster file.
   Result<ProbeResult> Probe(Link& link, const ProbeRequest& request);
 

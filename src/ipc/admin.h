@@ -9,7 +9,8 @@ namespace coflow {
 // root or the daemon's user.
 enum class AdminCommand : uint8_t {
   // Result: {"version", "host_name", "host_id", "boot_id", "pid", "uptime_ns", "is_draining",
-  // "host_count", "link_mbps", "mtu", "data_directory", "is_shaped", "socket_buffer_bytes",
+  // "host_count", "labels_digest", "link_mbps", "mtu", "data_directory", "is_shaped",
+  // "socket_buffer_bytes",
   // "requested_socket_buffer_bytes", "write_error" (null or a string), "node": {NodeMetrics},
   // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes",
   // "client_count", "wakeups"}, "iteration_seconds" and "iteration_cpu_seconds":
@@ -19,7 +20,8 @@ enum class AdminCommand : uint8_t {
   // "history": {"state", "message", "missing_hosts"} (see HistoryStatus). "fencing_error" and
   // "drain_error" are present while Node has them.
   kGetInfo,
-  // Result: {"hosts": [{"id", "name"}]}. If root or the daemon's user sets the argument
+  // Result: {"hosts": [{"id", "name"}]}, with any "rack" and "zone". If root or the daemon's user
+  // sets the argument
   // "with_configuration", it also has "configuration", the loaded settings as a cluster file, and
   // "has_changed_host", true if a reload has changed this host's entry. 0.5.0 omits both.
   kListHosts,

@@ -84,6 +84,7 @@ Result<> NodeRuntime::LoadHost() {
   });
   if (!host) return tl::unexpected(host.error());
   host_ = std::move(*host);
+  labels_digest_ = ComputeLabelsDigest(config_);
   if (!options_.is_embedded) {
     if (options_.data_directory.empty()) options_.data_directory = host_.data_directory;
     if (options_.socket_path.empty()) options_.socket_path = host_.socket_path;
@@ -205,25 +206,25 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   const Time start_time = now_ = Clock::now();
   if (!events.empty()) timer_.NoteWakeUp(start_time);
   socket_delay_ = {};
-  link_->Receive(now_, now_ + kTimeSlice, HasToken(events, kLinkToken),
-                 [this](const ReceivedDatagram& datagram) {
-                   // The time must not precede the datagram's departure, or the time_left in a
-                   // lead's answer would put a watcher's deadline too late. This thread can be
-                   // descheduled within a batch.
-                   now_ = Clock::now();
-                   const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence};
-                   if (Prober::IsProbe(datagram.plaintext)) {
-                     if (node_->AcceptDatagram(now_, origin))
-                       prober_.HandleDatagram(*link_, datagram);
-                     return;
-                   }
-                   if (stamp_log_)
-                     stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
-                   socket_delay_ = now_ - datagram.arrival;
-                   node_->NoteSocketDelay(now_,
-                                          std::max(now_ - datagram.arrival, Duration::zero()));
-                   node_->HandleDatagram(now_, origin, datagram.plaintext);
-                 });
+  link_->Receive(
+      now_, now_ + kTimeSlice, HasToken(events, kLinkToken),
+      [this](const ReceivedDatagram& datagram) {
+        // The time must not precede the datagram's departure, or the time_left in a
+        // lead's answer would put a watcher's deadline too late. This thread can be
+        // descheduled within a batch.
+        now_ = Clock::now();
+        const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence};
+        if (Prober::IsProbe(datagram.plaintext)) {
+          if (node_->AcceptDatagram(now_, origin))
+            prober_.HandleDatagram(*link_, datagram,
+                                   [this](HostAction action) { return TakeRemoteAction(action); });
+          return;
+        }
+        if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
+        socket_delay_ = now_ - datagram.arrival;
+        node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
+        node_->HandleDatagram(now_, origin, datagram.plaintext);
+      });
   ServeClients(events);
   if (HasToken(events, kTaskToken)) {
     executor_->RunCompletions();

@@ -94,6 +94,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
     ClusterConfig config;
     LinkPeers peers;
     std::shared_ptr<Membership> membership;
+    uint64_t labels_digest = 0;
   };
 
   MutableBytes ReserveDatagram() override { return reserved_datagram_ = link_->ReserveDatagram(); }
@@ -157,6 +158,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
                           const std::string& arguments_json) override;
   Result<nlohmann::json> ExecuteAdminCommand(uint32_t uid, AdminCommand command,
                                              const std::string& arguments_json);
+  // For the command of another host; see Prober.
+  HostReport TakeRemoteAction(HostAction action);
   Result<> SetDiskFaults(const nlohmann::json& arguments);
   [[nodiscard]] nlohmann::json GetInfo(uint32_t uid) const;
   [[nodiscard]] std::vector<Metric> CollectMetrics() const;
@@ -170,6 +173,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   int epoll_descriptor_;
   ClusterConfig config_;
   HostConfig host_;
+  uint64_t labels_digest_ = 0;  // Of `config_`.
   BootId boot_id_ = 0;
   Time start_time_;
   Time now_;

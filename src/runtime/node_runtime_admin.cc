@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/check.h"
 #include "runtime/log.h"
 #include "runtime/metrics_server.h"
 #include "runtime/node_runtime.h"
@@ -54,8 +55,10 @@ Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminComma
       return GetInfo(uid);
     case AdminCommand::kListHosts: {
       auto hosts = nlohmann::json::array();
-      for (const HostInfo& host : ListHosts()) {
+      for (const HostConfig& host : config_.hosts) {
         hosts.push_back({{"id", host.id}, {"name", host.name}});
+        if (!host.labels.rack.empty()) hosts.back()["rack"] = host.labels.rack;
+        if (!host.labels.zone.empty()) hosts.back()["zone"] = host.labels.zone;
       }
       nlohmann::json listing{{"hosts", std::move(hosts)}};
       if ((uid == 0 || uid == geteuid()) &&
@@ -96,6 +99,12 @@ Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminComma
       return MakeError(ErrorCode::kInvalidArgument, "unknown command {}",
                        static_cast<int>(command));
   }
+}
+
+HostReport NodeRuntime::TakeRemoteAction(HostAction action) {
+  if (const std::optional<AdminCommand> command = GetAdminCommand(action))
+    COFLOW_CHECK(ExecuteAdminCommand(geteuid(), *command, {}).has_value());
+  return MakeHostReport(GetInfo(geteuid()));
 }
 
 std::vector<HostInfo> NodeRuntime::ListHosts() const {
@@ -139,6 +148,7 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"uptime_ns", (Clock::now() - start_time_).count()},
       {"is_draining", is_draining_},
       {"host_count", config_.hosts.size()},
+      {"labels_digest", labels_digest_},
       {"link_mbps", host_.link_mbps},
       {"mtu", config_.node.mtu},
       {"data_directory", options_.data_directory},
@@ -220,7 +230,9 @@ void NodeRuntime::StartReload() {
       const auto log = [](std::string_view text) { LogEvent(spdlog::level::warn, "reload", text); };
       return BuildLinkPeers(config, host_id, log).map([&](LinkPeers peers) {
         auto membership = BuildMembership(config);
-        return LoadedCluster{std::move(config), std::move(peers), std::move(membership)};
+        const uint64_t labels_digest = ComputeLabelsDigest(config);
+        return LoadedCluster{std::move(config), std::move(peers), std::move(membership),
+                             labels_digest};
       });
     });
     tasks_.Post([this, loaded = std::move(loaded)]() mutable { FinishReload(std::move(loaded)); });
@@ -258,6 +270,7 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   }
   // Everything but the other hosts, the labels and the keys was fixed at the start.
   host_.labels = host->labels;
+  labels_digest_ = loaded.labels_digest;
   config_.key_file = loaded.config.key_file;
   config_.removed_host_ids = loaded.config.removed_host_ids;
   // The comparison omits the hosts, whose formatting would block the event loop.

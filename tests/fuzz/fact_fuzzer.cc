@@ -1,9 +1,10 @@
-// Decodes the input as the value of each kind of fact. A value that decodes must survive a round
-// trip, and a repeated `coflow recover` must not change it again.
+// Decodes the input as the value of each kind of fact, and as a HostReport. A value that decodes
+// must survive a round trip, and a repeated `coflow recover` must not change it again.
 #include <algorithm>
 #include <cstdlib>
 
 #include "core/retention/quarantine.h"
+#include "doctor/host_report.h"
 
 namespace coflow {
 namespace {
@@ -31,6 +32,7 @@ void CheckValue(Bytes bytes) {
   CheckRoundTrip<MoveFact>(bytes);
   CheckRoundTrip<ReceiverFact>(bytes);
   CheckRoundTrip<RecoveryFact>(bytes);
+  CheckRoundTrip<HostReport>(bytes);
   CheckRoundTrip<ConversionFact>(bytes);
   CheckRoundTrip<std::vector<ManifestEntry>>(bytes);
   for (const FactKind kind : {FactKind::kLead, FactKind::kReceiver}) CheckInheritance(kind, bytes);

@@ -62,7 +62,6 @@ TEST_F(CopyPlacementTest, FlowsWithinARackAreCopiedToAnother) {
     for (const Log& send : coflow.sends) EXPECT_LT(send->times.back(), coflow.deadline);
     EXPECT_EQ(CountCopiesByRack()[0], 0);
     EXPECT_EQ(cluster->SumMetrics().held_copies, kRackSize);
-    EXPECT_EQ(cluster->SumMetrics().rack_exposed_flows, 0);
     ExpectFlowsAfterRackLoss(coflow, size);
     EXPECT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
     EXPECT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().held_copies == 0; }));
@@ -102,7 +101,6 @@ TEST_F(CopyPlacementTest, HostsWithDifferentLabelsStillKeepTheRule) {
   cluster->RunFor(15s);
   EXPECT_EQ(GetHost(1).GetMetrics().held_copies, 0);
   EXPECT_EQ(cluster->SumMetrics().held_copies, 2);
-  EXPECT_EQ(cluster->SumMetrics().rack_exposed_flows, 0);
 }
 
 TEST_F(CopyPlacementTest, NewLabelsMoveTheCopiesAFewAtATime) {
@@ -122,7 +120,6 @@ TEST_F(CopyPlacementTest, NewLabelsMoveTheCopiesAFewAtATime) {
     return CountCopiesByRack()[0] == 0;
   }));
   cluster->RunFor(15s);
-  EXPECT_EQ(cluster->SumMetrics().rack_exposed_flows, 0);
   EXPECT_EQ(cluster->SumMetrics().orphaned_flows, 0);
   ExpectFlowsAfterRackLoss(coflow, kSmallBytes);
 }

@@ -19,4 +19,18 @@ bool CopyPlacement::HasOtherRack() const {
   });
 }
 
+bool CopyPlacement::DependsOnOneRack() const {
+  const FailureDomains& domains = services_.options.membership->domains;
+  return HoldsForEitherSide(witnesses_.GetWitnessSet(), [&](const Voters& voters) {
+    const std::vector<HostId> hosts = ListVoters(voters);
+    return std::ranges::any_of(hosts, [&](HostId lost_host) {
+      const auto survives = [&](HostId host) { return !domains.ShareRack(host, lost_host); };
+      const bool has_shared_rack =
+          IsInOwnRack(lost_host) || std::ranges::count_if(hosts, std::not_fn(survives)) > 1;
+      return has_shared_rack && !(HasQuorum(Quorum::kRead, voters.witnesses, survives) &&
+                                  HasQuorum(Quorum::kRead, hosts, survives));
+    });
+  });
+}
+
 }  // namespace coflow

@@ -21,6 +21,9 @@ class CopyPlacement {
   }
   // Whether it would break the rule if this host and `peer` had the two copies of a flow.
   [[nodiscard]] bool IsMisplaced(HostId peer) const { return IsInOwnRack(peer) && HasOtherRack(); }
+  // Whether hosts of the witness set share a rack, and without that rack the set has no quorum. The
+  // manifests would then need `coflow recover`.
+  [[nodiscard]] bool DependsOnOneRack() const;
 
  private:
   [[nodiscard]] bool HasOtherRack() const;

@@ -371,7 +371,8 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
                              loss_reporter_.GetReportCount() + copies_.GetSuspects().size() +
                              copy_receiver_.GetUnsyncedFlowCount();
   metrics.rack_exposed_flows =
-      repairer_.CountHeldFlows(/*is_own_rack_only=*/true) + mirror_.CountSingleRackCopies();
+      repairer_.CountHeldFlows(/*is_own_rack_only=*/!placement_.DependsOnOneRack()) +
+      mirror_.CountSingleRackCopies();
   metrics.sync_latency_ns = log_.GetSyncLatency().count();
   witness_.AddGauges(metrics);
   facts_.AddGauges(metrics);

@@ -1,0 +1,80 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <set>
+
+#include "doctor/checks.h"
+
+namespace coflow {
+
+bool HasRackLabels(std::span<const LabelledHost> hosts) {
+  return std::ranges::any_of(hosts, [](const LabelledHost& host) { return !host.rack.empty(); });
+}
+
+std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostReports& reports,
+                                HostId local_host) {
+  if (!HasRackLabels(hosts)) {
+    return {{"racks", Severity::kOk,
+             "no host has a rack label, so stored data survives the loss of one host, but not "
+             "necessarily of a rack"}};
+  }
+  std::set<std::string> racks;
+  std::vector<std::string> unlabelled_hosts;
+  std::vector<std::string> silent_hosts;
+  std::vector<std::string> differing_hosts;
+  std::vector<std::string> exposed_hosts;
+  std::vector<std::string> repairing_hosts;
+  uint64_t exposed_flow_count = 0;
+  for (const LabelledHost& host : hosts) {
+    racks.insert(absl::AsciiStrToLower(host.rack));
+    if (host.rack.empty()) unlabelled_hosts.push_back(host.name);
+    const auto found = reports.find(host.id);
+    if (found == reports.end()) {
+      silent_hosts.push_back(host.name);
+      continue;
+    }
+    const HostReport& report = found->second;
+    if (report.labels_digest != reports.at(local_host).labels_digest)
+      differing_hosts.push_back(host.name);
+    if (report.rack_exposed_flows > 0) exposed_hosts.push_back(host.name);
+    exposed_flow_count += report.rack_exposed_flows;
+    if (report.unrepaired_flows + report.lagging_witnesses + report.catching_up > 0)
+      repairing_hosts.push_back(host.name);
+  }
+
+  std::vector<Finding> findings;
+  const auto warn = [&](const std::vector<std::string>& names, const std::string& problem,
+                        const char* remedy) {
+    if (!names.empty())
+      findings.push_back(
+          {"racks", Severity::kWarning, AbbreviateNames(names) + ": " + problem, remedy});
+  };
+  warn(exposed_hosts,
+       fmt::format("{} of the stored flows would not survive the loss of a rack",
+                   exposed_flow_count),
+       "Copies and voters move by themselves after a change of labels. If this lasts, run hosts "
+       "with a data directory and free space in at least three racks.");
+  warn(repairing_hosts, "a repair is running, during which the loss of a rack can lose data",
+       "Run `coflow doctor` again when these hosts are repaired.");
+  warn(silent_hosts,
+       "no report, so it is unknown whether the data would survive the loss of a rack",
+       "Start these hosts, or upgrade them from 0.6.0.");
+  warn(differing_hosts, "other rack or zone labels are loaded than on this host",
+       "Copy one cluster file to every host and run `coflow reload` on each.");
+  warn(unlabelled_hosts, "no rack label, so each counts as a rack of its own",
+       "Add the key rack to their entries in the cluster file, and reload every host.");
+  if (!findings.empty()) return findings;
+  if (racks.size() < kMinRackCount) {
+    return {{"racks", Severity::kWarning,
+             fmt::format("the hosts are in {} of the {} racks that it takes to keep a quorum after "
+                         "the loss of any one",
+                         racks.size(), kMinRackCount),
+             "Add hosts in other racks."}};
+  }
+  return {{"racks", Severity::kOk,
+           fmt::format("the stored data of {} hosts would survive the loss of any one of the {} "
+                       "racks, but not of all the disks of a zone",
+                       hosts.size(), racks.size())}};
+}
+
+}  // namespace coflow
