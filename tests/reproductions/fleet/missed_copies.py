@@ -49,7 +49,8 @@ async def check_missed_copies(
     await history.probe_hosts(fleet.hosts, "before", timeout_s=10)
     rack = fleet.list_rack_hosts(fleet.get_rack(DEAD_HOST))
     others = [host for host in fleet.hosts[1:] if host not in rack]
-    senders = (rack if arguments.senders == "local" else others)[:4]
+    neighbors = [host for host in rack if host != DEAD_HOST]
+    senders = neighbors if arguments.senders == "local" else others[:4]
     pairs = [(sender, receiver) for sender in senders for receiver in (DEAD_HOST, OTHER_RECEIVER)]
     flows = [
         coflow.ExpectedFlow(index, receiver, sender)
