@@ -1,6 +1,6 @@
 #include "core/retention/copy_mirror.h"
 
-#include "core/replication/host_order.h"
+#include "core/hash_order.h"
 #include "core/retention/repair_tuning.h"
 
 namespace coflow {
@@ -132,9 +132,11 @@ size_t CopyMirror::CountRequiredCopies(
 size_t CopyMirror::CountHandoverPartners(HostId receiver) const {
   const Membership& membership = *services_.options.membership;
   if (!membership.IsRemoved(receiver)) return 2;
-  const std::vector<HostId> hosts =
-      ListNearestHosts(membership, services_.options.host, 2, [](HostId /*host*/) { return true; });
-  return hosts.size() == 1 ? 1 : 2;
+  size_t host_count = 0;
+  HashOrder(membership, services_.options.host).VisitHosts(1, [&](HostId /*host*/) {
+    return ++host_count < 2;
+  });
+  return host_count == 1 ? 1 : 2;
 }
 
 bool CopyMirror::IsExcluded(HostId receiver, HostId partner) const {
