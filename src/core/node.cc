@@ -123,6 +123,7 @@ struct Node::Impl {
       has_work |= services.timers.GetNextTime() <= services.now;
     }
     transmitter.FlushPosted();
+    services.last_arrival_time = kNever;
     return services.timers.GetNextTime();
   }
 
@@ -193,7 +194,7 @@ void Node::NoteBusyTime(Duration time) { impl_->ports.NoteBusyTime(time); }
 void Node::NoteSocketDelay(Time now, Duration delay) {
   impl_->services.now = now;
   impl_->services.socket_delay = delay;
-  impl_->services.datagram_time = now;
+  impl_->services.last_arrival_time = now - delay;
 }
 
 void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership) {

@@ -39,9 +39,7 @@ struct NodeServices {
   [[nodiscard]] Duration GetWakeUpAllowance() const { return 30us + 4 * timer_lateness; }
   // The node has read the datagrams that arrived before this time. A timeout that has passed only
   // since then says nothing about a peer.
-  [[nodiscard]] Time GetReadTime() const {
-    return now < datagram_time + 200us ? now - socket_delay : now;
-  }
+  [[nodiscard]] Time GetReadTime() const { return std::min(now, last_arrival_time); }
   // A uniformly random duration from half of `duration` to all of it.
   Duration AddJitter(Duration duration);
 
@@ -50,10 +48,10 @@ struct NodeServices {
   Time now;
   const Time node_start_time = now;
   TimerQueue timers;
-  Duration timer_lateness{};  // A moving average of how late the driver runs due timers.
-  Duration socket_delay{};    // For how long the datagram being handled waited in the socket.
-  Time datagram_time;         // When the last datagram was handled.
-  Duration busy_time{};       // For how long the driver's loop has run in total.
+  Duration timer_lateness{};        // A moving average of how late the driver runs due timers.
+  Duration socket_delay{};          // For how long the datagram being handled waited in the socket.
+  Time last_arrival_time = kNever;  // Of the last datagram since the last Poll.
+  Duration busy_time{};             // For how long the driver's loop has run in total.
   NodeMetrics metrics;
   MemoryBudget memory{.quota_bytes = options.memory_quota_bytes};
   std::mt19937_64 random;

@@ -72,7 +72,7 @@ class HedgeBudget {
   void RecordWin() { win_share_ += 1.0 / kWindow; }
 
  private:
-  static constexpr int kWindow = kGatherTuning.recovery.hedge_win_window;
+  static constexpr int kWindow = kGatherTuning.history.call_window;
   static constexpr double kFullRateWinShare = kGatherTuning.recovery.full_budget_win_share;
   static constexpr double kMinRateShare = kGatherTuning.recovery.min_budget_share;
 

@@ -14,8 +14,8 @@ class DelayModel {
   void AddResponse(Duration delay) { delay_.AddSample(delay); }
   // `max_delay` is that of a gather's slowest response.
   void AddGather(Duration max_delay) {
-    constexpr int kGatherCount = 4;
-    max_delay_ += (max_delay - max_delay_) / (max_delay_ == Duration::zero() ? 1 : kGatherCount);
+    max_delay_ += (max_delay - max_delay_) /
+                  (max_delay_ == Duration::zero() ? 1 : kGatherTuning.recovery.recent_gather_count);
   }
 
   // The mean plus `deviation_count` mean deviations.

@@ -438,7 +438,7 @@ void Gather::Admit() {
   for (const Shard& shard : table_.GetShards()) {
     if (!shard.HasResult()) max_delay = std::max(max_delay, table_.GetHostDelay(shard));
   }
-  const Duration delay = Scale(max_delay, kGatherTuning.decision.admission_delay_count);
+  const Duration delay = kGatherTuning.decision.admission_response_count * max_delay;
   if (services_.now + delay > request_.deadline) return;
   services_.metrics.gathers_admitted += Decide(Status::kAdmitted);
 }

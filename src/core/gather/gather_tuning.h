@@ -13,8 +13,6 @@ struct GatherTuning {
   struct Requests {
     // On a contended port, the sample's requests grant this share of the timeout in port time.
     double sample_timeout_share = 0.001;
-    // The other requests are held for at least this share of the timeout.
-    double min_hold_share = 0.01;
     // The port is contended if other coflows need it for this share of the gather's timeout...
     double contended_timeout_share = 0.005;
     // ...and busy if all coflows together need it for this share.
@@ -24,12 +22,12 @@ struct GatherTuning {
     uint32_t min_grant_bytes = 256;
     // Unannounced replies are planned this many standard errors below the sample's mean.
     double sample_margin = 0.5;
-    // Replies count as spread over this many standard deviations of the handlers' time, plus this
-    // many mean deviations of the network's delay.
-    double handler_spread_factor = 1.25;
+    // Replies count as spread over the standard deviation of the handlers' time, plus this many
+    // mean deviations of the network's delay.
     double network_spread_factor = 3;
     // Requests wait for the sample on a contended port, and for room in the reply window, for at
-    // most this share of the timeout each, and at most a retransmission timeout.
+    // most this share of the timeout each, and at most a retransmission timeout. They are held for
+    // at least that long.
     double max_wait_share = 0.016;
     // Each granted reply is followed by spare port time: its own, times this factor, times its
     // share of the port buffer. The factor falls to the minimum as the port becomes busy.
@@ -46,6 +44,7 @@ struct GatherTuning {
     // The fast replies of a gather arrive first, so an average of replies must span a whole gather.
     int latency_window = 256;
     int gather_window = 8;
+    int call_window = 32;  // Of the other averages over calls.
     // The reply size is known in advance if its logarithm has a smaller mean deviation.
     double max_stable_log_deviation = 0.25;
     // A reply of more than this multiple of the mean size says nothing about the other replies.
@@ -74,12 +73,12 @@ struct GatherTuning {
     // If the service's calls wait for a larger share of their timeouts, the other replicas are
     // overloaded too. A move would then only delay a demotion, and a hedge find no spare worker.
     double max_queue_share = 0.2;
-    double queue_time_window = 4;  // In gathers.
+    // Of the averages of that wait, and of each gather's slowest response.
+    int recent_gather_count = 4;
     // The HedgeBudget fills at its full rate while this share of the recent hedges win, and at this
     // share of that rate if none does.
     double full_budget_win_share = 0.25;
     double min_budget_share = 0.1;
-    int hedge_win_window = 32;
   } recovery;
 
   // OutlierTable and its sources; journal/outlier-table.md.
@@ -95,10 +94,8 @@ struct GatherTuning {
 
   // Gather; journal/demotion-and-admission.md.
   struct Decision {
-    // A gather is admitted early only if it has time left for this many slow responses in a row.
-    int admission_response_count = 4;
-    // Any admission needs time for this many of the slowest responses of recent gathers.
-    double admission_delay_count = 3;
+    // A gather is admitted only if it has time left for this many slow responses in a row.
+    int admission_response_count = 3;
     // The time that a status takes to reach the caller.
     Duration caller_delay = 300us;
   } decision;
@@ -110,9 +107,8 @@ struct GatherTuning {
     // The sample of a demoted gather is wasted, so it is a small part of the calls.
     uint32_t shards_per_sample_call = 32;
     uint32_t max_sample_size = 4;
-    // A sample call is first reported at this multiple of the service's mean time.
-    double first_overrun_factor = 1.5;
-    // A call that has outrun the usual time is expected to take this multiple of its time so far.
+    // A sample call is reported at this multiple of the service's mean time, and is then expected
+    // to take this multiple of its time so far.
     double overrun_factor = 2;
     // An estimate is sent again only if it has changed by this factor.
     double min_cost_change = 2.5;
@@ -120,10 +116,6 @@ struct GatherTuning {
 
   // HandlerTimeModel; journal/worker-scheduling.md.
   struct Model {
-    int regression_window = 128;
-    // The prior slope counts as much as samples whose squared deviations of x have this sum.
-    double prior_slope_weight = 0.5;
-    double max_slope = 1.2;
     // The bounds of a prediction, in standard deviations of the residuals.
     double low_deviation_count = 2;
     double high_deviation_count = 1.2;
@@ -131,7 +123,6 @@ struct GatherTuning {
 
   // WorkerPool; journal/worker-scheduling.md.
   struct Pool {
-    int mean_window = 32;
     // Calls are delivered ahead until they cover `max_lookahead_time`, because the plan cannot
     // reorder them, but between these two multiples of the delay of an answer.
     int min_lookahead_delay_count = 3;
@@ -150,19 +141,11 @@ struct GatherTuning {
     size_t max_planned_call_count = 1024;
     // With this interval for each call, planning takes at most a few percent of a core.
     Duration plan_interval_per_call = 2us;
-    Duration min_worker_plan_expiry = 500us;
     // Whatever its uncertainty, a call may wait for this share of the time that it has to spare.
     double min_wait_share = 0.85;
-    // A plan leaves this multiple of the leads' reply delay, but at most this share of the time
-    // that a call has to spare. Without that, a full queue makes every gather's slowest reply late.
-    double reply_delay_factor = 1.2;
+    // A plan leaves the leads' reply delay, but at most this share of the time that a call has to
+    // spare. Without that, a full queue makes every gather's slowest reply late.
     double max_reply_delay_share = 0.3;
-    int reply_delay_window = 32;
-    // A gather that has less to spare than this multiple of the reply delay will probably be late
-    // anyway. Its weight counts with this power of the ratio, but with at least this share.
-    double safe_reply_delay_count = 1.3;
-    double success_exponent = 4;
-    double min_success_share = 0.02;
   } plan;
 };
 

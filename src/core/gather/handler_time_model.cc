@@ -19,7 +19,7 @@ double ComputeSignal(HandlerCost cost, Duration timeout) {
 void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
   min_x = sample_count == 0 ? x : std::min(min_x, x);
   max_x = sample_count == 0 ? x : std::max(max_x, x);
-  sample_count = std::min(sample_count + 1, kGatherTuning.model.regression_window);
+  sample_count = std::min(sample_count + 1, kGatherTuning.history.latency_window);
   const double gain = 1.0 / sample_count;
   const double delta_x = x - mean_x;
   const double delta_y = y - mean_y;
@@ -28,9 +28,8 @@ void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
   variance_x = (1 - gain) * (variance_x + gain * delta_x * delta_x);
   variance_y = (1 - gain) * (variance_y + gain * delta_y * delta_y);
   covariance = (1 - gain) * (covariance + gain * delta_x * delta_y);
-  const double prior = kGatherTuning.model.prior_slope_weight * gain;
-  slope = std::clamp((covariance + prior * prior_slope) / (variance_x + prior), 0.0,
-                     kGatherTuning.model.max_slope);
+  // The prior slope counts as one sample. No time grows faster than its signal.
+  slope = std::clamp((covariance + gain * prior_slope) / (variance_x + gain), 0.0, 1.0);
   residual_deviation =
       std::sqrt(std::max(variance_y - 2 * slope * covariance + slope * slope * variance_x, 0.0));
   mean_time += gain * (std::exp(y) - mean_time);

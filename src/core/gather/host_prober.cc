@@ -14,8 +14,21 @@ bool HostProber::IsAwaited(HostId host) {
   const auto found = probes_.find(host);
   if (found == probes_.end()) return false;
   if (peers_.GetLastPongTime(host) <= found->second.start_time) return true;
+  if (peers_.GetLastPongDelay(host) <= delays_.GetOutlierDelay()) {
+    late_hosts_.erase(host);
+  } else if (found->second.are_others_timely) {
+    late_hosts_.insert(host);
+  }
   probes_.erase(found);
   return false;
+}
+
+std::optional<Outlier> HostProber::FindLateness(HostId host) const {
+  if (late_hosts_.empty() || !late_hosts_.contains(host)) return std::nullopt;
+  // Its age stops before the host would get its turns back.
+  constexpr Duration kLifetime = kGatherTuning.health.max_outlier_lifetime;
+  return Outlier{std::min(services_.now - peers_.GetLastPongTime(host), kLifetime / 2), kLifetime,
+                 std::max<Duration>(peers_.GetLastPongDelay(host), 1us)};
 }
 
 bool HostProber::IsSilent(HostId host) {

@@ -1,6 +1,10 @@
 // Finds out by Pings whether this lead can reach a host. Only a Pong counts, because it shows that
-// the path works in both directions, and the host is avoided until then.
+// the path works in both directions, and the host is avoided until then. If that Pong is late, so
+// is the host, until it responds in time. Unlike an entry of the OutlierTable this does not expire,
+// so it also serves a lead whose calls are rare.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include "core/gather/delay_model.h"
 #include "core/gather/outlier_table.h"
@@ -16,13 +20,16 @@ class HostProber {
   // the fault is not its own, so it tells the OutlierTable if no Pong comes.
   void ProbeHost(HostId host, bool are_others_timely);
   // `host` has answered a call.
-  void RecordResponse(HostId host) {
+  void RecordResponse(HostId host, bool is_timely) {
     if (!probes_.empty()) probes_.erase(host);
+    if (is_timely && !late_hosts_.empty()) late_hosts_.erase(host);
   }
   // Whether `host` has left a Ping unanswered.
   [[nodiscard]] bool IsAwaited(HostId host);
   // The same, or if it has shut down or has never been heard.
   [[nodiscard]] bool IsSilent(HostId host);
+  // Absent unless the last Pong of `host` was late. Call IsAwaited first.
+  [[nodiscard]] std::optional<Outlier> FindLateness(HostId host) const;
 
  private:
   struct Probe {
@@ -38,6 +45,7 @@ class HostProber {
   OutlierTable& outliers_;
   const DelayModel& delays_;
   absl::flat_hash_map<HostId, Probe> probes_;
+  absl::flat_hash_set<HostId> late_hosts_;
   std::deque<std::pair<Time, HostId>> pings_;  // Those whose timeout has not passed, oldest first.
   Timer timer_{services_.timers, [this] { AccuseSilentHosts(); }};
 };

@@ -7,7 +7,7 @@ constexpr size_t kMaxEntryCount = 8192;
 // An update that each host sends this often misses one host in e^12.
 constexpr int kSendCount = 12;
 // Each frame also repeats this many entries, for the hosts that were idle when those changed.
-constexpr size_t kRepeatedEntryCount = 4;
+constexpr size_t kRepeatedEntryCount = 2;
 constexpr Duration kMinLifetime = kGatherTuning.health.min_outlier_lifetime;
 constexpr Duration kMaxLifetime = kGatherTuning.health.max_outlier_lifetime;
 

@@ -14,7 +14,8 @@ class QueueTimeAverage {
   // For each reply of a gather with `timeout` and `shard_count`.
   void AddSample(Duration queue_time, Duration timeout, uint32_t shard_count) {
     const double weight = 1.0 / shard_count;
-    gather_count_ = std::min(gather_count_ + weight, kGatherTuning.recovery.queue_time_window);
+    gather_count_ =
+        std::min<double>(gather_count_ + weight, kGatherTuning.recovery.recent_gather_count);
     timeout_share_ += (1.0 * queue_time / timeout - timeout_share_) * weight / gather_count_;
   }
 

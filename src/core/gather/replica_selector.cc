@@ -5,13 +5,11 @@
 namespace coflow {
 namespace {
 
-// The least turn shares of an outlier that is late, of one that does not answer, and of a host that
-// is silent to this lead. They only order those three.
-constexpr double kLateShare = 1e-6;
-constexpr double kNoAnswerShare = 1e-9;
-constexpr double kSilentShare = 1e-12;
 // A relay that has lost a request is avoided for its target for this long.
 constexpr Duration kRelayLossLifetime = 10s;
+
+// The least turn share of a host that is late by `delay`. It only orders the outliers.
+double GetLeastShare(Duration delay) { return 1.0ns / delay; }
 
 }  // namespace
 
@@ -24,18 +22,23 @@ uint32_t ReplicaSelector::TakeOffset(ServiceKey service, const ReplicaList& firs
   return (*turn)++;
 }
 
+std::optional<Outlier> ReplicaSelector::FindHostOutlier(HostId host) const {
+  const std::optional<Outlier> outlier = outliers_.Find({host});
+  return outlier ? outlier : prober_.FindLateness(host);
+}
+
 ReplicaSelector::Standing ReplicaSelector::GetStanding(const SelectionTerms& terms, HostId host) {
-  if (prober_.IsSilent(host)) return {kSilentShare};
+  if (prober_.IsSilent(host)) return {GetLeastShare(Duration::max())};
   Standing standing{.progress = 1, .age = Duration::max()};
-  for (const OutlierKey& key : {OutlierKey{host}, OutlierKey{host, terms.service}}) {
-    const std::optional<Outlier> outlier = outliers_.Find(key);
+  for (const std::optional<Outlier>& outlier :
+       {FindHostOutlier(host), outliers_.Find({host, terms.service})}) {
     if (!outlier) continue;
     const bool answers = outlier->delay != kNoAnswer;
     if (answers && (outlier->delay < terms.queue_time || outliers_.AreMostHostsLate())) continue;
     // Gathers that can recover from a late call try the host first.
     const double ramp = std::max(2 * outlier->GetProgress() - 1, 0.0);
     const double share = std::max(std::pow(ramp, terms.has_spare_time ? 2 : 8),
-                                  answers ? kLateShare : kNoAnswerShare);
+                                  GetLeastShare(answers ? outlier->delay : kMaxGatherTimeout));
     standing = {std::min(standing.turn_share, share),
                 std::min(standing.progress, outlier->GetProgress()),
                 std::min(standing.age, outlier->age)};
@@ -59,12 +62,46 @@ ReplicaSelector::Standings ReplicaSelector::ListStandings(const SelectionTerms& 
   return standings;
 }
 
+bool ReplicaSelector::HasBetterReplica(const SelectionTerms& terms, const ReplicaList& replicas,
+                                       HostId host, ReplicaSet excluded) {
+  const auto is_candidate = [&](size_t index) {
+    return (excluded >> index & 1) == 0 && replicas[index] != host;
+  };
+  bool has_candidate = false;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    if (!is_candidate(index)) continue;
+    if (!IsAvoided(terms, replicas[index])) return true;
+    has_candidate = true;
+  }
+  if (!has_candidate) return false;
+  const Standings standings = ListStandings(terms, replicas);
+  double own_share = 0;
+  double best_share = 0;
+  for (size_t index = 0; index < standings.size(); ++index) {
+    if (replicas[index] == host) own_share = standings[index].turn_share;
+    if (is_candidate(index)) best_share = std::max(best_share, standings[index].turn_share);
+  }
+  return best_share >= std::min(2 * own_share, 1.0);
+}
+
 void ReplicaSelector::ProbeSkippedHost(HostId host) {
-  const std::optional<Outlier> outlier = outliers_.Find({host});
-  if (outlier ? outlier->GetProgress() > kOutlierConfirmationShare &&
-                    peers_.GetLastPongTime(host) < services_.now - outlier->lifetime / 8
-              : prober_.IsAwaited(host) || peers_.HasShutDown(host)) {
-    prober_.ProbeHost(host, /*are_others_timely=*/outlier.has_value());
+  const std::optional<Outlier> outlier = FindHostOutlier(host);
+  if (!outlier) {
+    if (prober_.IsAwaited(host) || peers_.HasShutDown(host))
+      prober_.ProbeHost(host, /*are_others_timely=*/false);
+    return;
+  }
+  if (outlier->GetProgress() <= kOutlierConfirmationShare ||
+      peers_.GetLastPongTime(host) >= services_.now - outlier->lifetime / 8) {
+    return;
+  }
+  // One Ping lets a late host confirm its entry, and the others would only slow it down. So their
+  // probability rises with the entry's age, and is 1 only when the host's turns begin to return.
+  const double ramp =
+      (outlier->GetProgress() - kOutlierConfirmationShare) / (0.5 - kOutlierConfirmationShare);
+  if (outlier->delay == kNoAnswer ||
+      std::generate_canonical<double, 32>(services_.random) < ramp * ramp) {
+    prober_.ProbeHost(host, /*are_others_timely=*/true);
   }
 }
 

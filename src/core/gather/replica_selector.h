@@ -42,6 +42,10 @@ class ReplicaSelector {
   std::optional<uint8_t> Select(const SelectionTerms& terms, const ReplicaList& replicas,
                                 uint32_t offset, ReplicaSet excluded);
 
+  // Whether a replica outside `excluded` is healthy, or is at least much better than `host`.
+  bool HasBetterReplica(const SelectionTerms& terms, const ReplicaList& replicas, HostId host,
+                        ReplicaSet excluded);
+
   // Whether `host` is silent, or it or `service` on it is in the OutlierTable.
   bool IsOutlier(ServiceKey service, HostId host) { return IsAvoided({service}, host); }
   // The same, unless the other hosts lack the capacity to do without it.
@@ -79,6 +83,8 @@ class ReplicaSelector {
   };
   using Standings = absl::InlinedVector<Standing, kMaxReplicaCount>;
 
+  // The entry for the whole host, or else what this lead's own Pings have shown.
+  [[nodiscard]] std::optional<Outlier> FindHostOutlier(HostId host) const;
   Standing GetStanding(const SelectionTerms& terms, HostId host);
   Standings ListStandings(const SelectionTerms& terms, const ReplicaList& replicas);
   // Sends a Ping in place of a call that `host` does not get, if its state needs a confirmation.

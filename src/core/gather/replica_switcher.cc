@@ -51,7 +51,7 @@ bool ReplicaSwitcher::TrySwitchHost(Shard& shard, ReplicaSet excluded) {
 
 bool ReplicaSwitcher::TryMove(Shard& shard) {
   shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
-  if (table_.IsOnOutlier(shard) && table_.HasHealthyAlternative(shard))
+  if (table_.IsOnOutlier(shard) && table_.HasBetterReplica(shard))
     return TryLeaveHost(shard, /*is_silent=*/false);
   // Many rejections of one gather show a general overload too.
   if (IsOverloaded() || move_count_ > 1 + std::sqrt(table_.GetSize()) ||

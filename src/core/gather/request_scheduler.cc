@@ -73,8 +73,7 @@ Duration RequestScheduler::ComputeSpread() const {
   // The network's delay includes the queue at this port, which spreads no arrivals.
   const Duration buffer_time =
       ingress_.GetPortTime(ComputePayloadWork(services_, services_.options.port_buffer_bytes));
-  return Scale(std::max(history_.GetLowSpread(), sample_.GetSpread()),
-               kGatherTuning.requests.handler_spread_factor) +
+  return std::max(history_.GetLowSpread(), sample_.GetSpread()) +
          std::max(
              Scale(network_deviation_, kGatherTuning.requests.network_spread_factor) - buffer_time,
              Duration::zero()) +
@@ -190,7 +189,7 @@ Time RequestScheduler::ComputeReleaseTime() const {
       needs_early_release ? Duration::zero()
                           : timeout - 2 * history_.GetTailHandlerTime().value_or(timeout / 3);
   return request_.deadline - timeout +
-         std::max(hold_time, Scale(timeout, kGatherTuning.requests.min_hold_share));
+         std::max(hold_time, Scale(timeout, kGatherTuning.requests.max_wait_share));
 }
 
 void RequestScheduler::ReleaseHeldRequests() {

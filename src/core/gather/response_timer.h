@@ -59,6 +59,11 @@ class ResponseTimer {
     return shard.state == ShardState::kAwaited && shard.request_count == 1 && shard.is_relayed &&
            !GetGroupDelay(shard);
   }
+  // However late the slowest responses to earlier gathers were, another replica needs a part of
+  // this one's time. So a silence lasts at most this long.
+  [[nodiscard]] Duration GetMaxSilence() const {
+    return std::max(request_.timeout / 4, delays_.GetOutlierDelay());
+  }
   [[nodiscard]] uint32_t GetAnnouncementCount() const { return announcement_count_; }
 
  private:

@@ -103,12 +103,10 @@ ReplicaSet ShardTable::GetReplicaSet(const Shard& shard, HostId host) const {
   return found == replicas.end() ? 0 : 1 << (found - replicas.begin());
 }
 
-bool ShardTable::HasHealthyAlternative(const Shard& shard) const {
-  const ReplicaSet excluded =
-      shard.failed_replicas | shard.rejecting_replicas | shard.left_replicas;
-  return std::ranges::any_of(replicas_[shard.index], [&](HostId host) {
-    return host != shard.host && (GetReplicaSet(shard, host) & excluded) == 0 && !IsAvoided(host);
-  });
+bool ShardTable::HasBetterReplica(const Shard& shard) const {
+  return selector_.HasBetterReplica(
+      terms_, replicas_[shard.index], shard.host,
+      shard.failed_replicas | shard.rejecting_replicas | shard.left_replicas);
 }
 
 Shard* ShardTable::FindUnfinished(uint64_t index, HostId host) {

@@ -175,11 +175,12 @@ class ShardTable {
   // Whether `host` is silent, or it or the service on it is an outlier that the others can replace.
   [[nodiscard]] bool IsAvoided(HostId host) const { return selector_.IsAvoided(terms_, host); }
   [[nodiscard]] bool IsOnOutlier(const Shard& shard) const { return IsAvoided(shard.host); }
-  // Whether another replica is no outlier, and has neither failed nor rejected the call.
-  [[nodiscard]] bool HasHealthyAlternative(const Shard& shard) const;
+  // Whether another replica is healthy or much better, and has neither failed nor rejected the
+  // call.
+  [[nodiscard]] bool HasBetterReplica(const Shard& shard) const;
   // The same, unless the shard's host is an outlier that the others lack the capacity to replace.
   [[nodiscard]] bool IsDeclinable(const Shard& shard) const {
-    return HasHealthyAlternative(shard) &&
+    return HasBetterReplica(shard) &&
            (!selector_.IsOutlier(terms_.service, shard.host) || IsOnOutlier(shard));
   }
   // By how much the shard's host is known to be late.

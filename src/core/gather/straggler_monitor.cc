@@ -25,7 +25,8 @@ bool StragglerMonitor::HasFewLateShards(const ResponseTimeouts& timeouts) const 
 }
 
 bool StragglerMonitor::RecordAnnouncement(const Shard& shard, HostId host) {
-  model_.prober.RecordResponse(host);
+  model_.prober.RecordResponse(
+      host, shard.lateness - services_.socket_delay <= model_.delays.GetOutlierDelay());
   bool is_late = false;
   if (host == shard.first_host && shard.state != ShardState::kUngranted && !shard.has_had_loss) {
     // A delay that the whole group shares is the fault of its relay.
@@ -70,8 +71,11 @@ Time StragglerMonitor::ComputeSilenceTime(const Shard& shard, Duration ack_delay
     due_time = std::min(due_time, shard.GetDueTime(ack_delay));
   }
   if (due_time == kNever) return kNever;
-  const Time time = due_time + model_.delays.GetSilenceTimeout();
-  return time > services_.now ? time : time + 2 * table_.GetHostDelay(shard);
+  Time time = due_time + model_.delays.GetSilenceTimeout();
+  if (time <= services_.now) time += 2 * table_.GetHostDelay(shard);
+  if (table_.HasOtherReplica(shard) && AreOthersTimely())
+    time = std::min(time, due_time + timer_.GetMaxSilence());
+  return time;
 }
 
 Time StragglerMonitor::CheckSilence(Shard& shard, Duration ack_delay) {
@@ -93,7 +97,7 @@ Time StragglerMonitor::CheckLateness(Shard& shard, const ResponseTimeouts& timeo
     late_time = now;
   }
   if (late_time > now) return late_time;
-  if (table_.IsOnOutlier(shard) && table_.HasHealthyAlternative(shard) &&
+  if (table_.IsOnOutlier(shard) && table_.HasBetterReplica(shard) &&
       (!shard.receiver || shard.receiver->IsStalled() || shard.is_transfer_slow) &&
       switcher_.TryLeaveHost(shard, model_.prober.IsSilent(shard.host))) {
     return kNever;

@@ -131,7 +131,7 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
   SetState(call.state, CallState::kRunning);
   const Duration queue_time = services_.now - call.arrival_time;
   call.queue_time_us = queue_time / 1us;
-  mean_queue_time_ += (queue_time - mean_queue_time_) / kGatherTuning.pool.mean_window;
+  mean_queue_time_ += (queue_time - mean_queue_time_) / kGatherTuning.history.call_window;
   queue_seconds_.AddValue(queue_time / 1.0s);
   deliveries_.emplace(call.call_id, Delivery{&call, &registration, services_.now, expected_time,
                                              call.cost, call.timeout, call.spec.owner_uid,
@@ -191,12 +191,12 @@ void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool i
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
   if (!is_healthy || (!is_representative && handler_time <= delivery.expected_time)) return;
   model_.AddSample(delivery.cost, delivery.timeout, handler_time);
-  sample_count_ = std::min(sample_count_ + 1, 4 * kGatherTuning.pool.mean_window);
+  sample_count_ = std::min(sample_count_ + 1, 4 * kGatherTuning.history.call_window);
   mean_handler_time_ += (handler_time - mean_handler_time_) / sample_count_;
   // By Little's law, the call's share of a worker is its time at the client divided by `depth`.
   const Duration idle_time =
       Scale(services_.now - delivery.time, 1 / delivery.depth) - handler_time;
-  mean_idle_time_ += (idle_time - mean_idle_time_) / (4 * kGatherTuning.pool.mean_window);
+  mean_idle_time_ += (idle_time - mean_idle_time_) / (4 * kGatherTuning.history.call_window);
 }
 
 void WorkerPool::HandleDeferral(uint64_t call_id) {
@@ -206,7 +206,7 @@ void WorkerPool::HandleDeferral(uint64_t call_id) {
   // The client does not report the run time of such a handler, which is mostly that of the
   // exchange.
   const Duration time = Scale(services_.now - delivery.time, 1 / delivery.depth);
-  mean_answer_delay_ += (time / 2 - mean_answer_delay_) / kGatherTuning.pool.mean_window;
+  mean_answer_delay_ += (time / 2 - mean_answer_delay_) / kGatherTuning.history.call_window;
   ReleaseWorker(delivery, time, delivery.call != nullptr);
   if (delivery.call == nullptr) deliveries_.erase(found);
 }
@@ -228,7 +228,7 @@ Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
   }
   if (delivery.holds_worker) {
     mean_answer_delay_ +=
-        (services_.now - end_time - mean_answer_delay_) / kGatherTuning.pool.mean_window;
+        (services_.now - end_time - mean_answer_delay_) / kGatherTuning.history.call_window;
     ReleaseWorker(delivery, run_time, call != nullptr && answer.result);
   }
   deliveries_.erase(found);

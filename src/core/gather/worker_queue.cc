@@ -1,11 +1,11 @@
 #include "core/gather/worker_queue.h"
 
-#include <cmath>
 #include <numeric>
 
 #include "base/spec.h"
 #include "core/gather/cost_estimate.h"
 #include "core/gather/gather_tuning.h"
+#include "core/port/port_planner.h"
 
 namespace coflow {
 namespace {
@@ -16,15 +16,7 @@ constexpr Duration kNoTimeLeft = -1ns;  // Even a job without work is rejected.
 
 void WorkerQueue::AddReplyDelay(Duration delay) {
   if (delay > Duration::zero())
-    reply_delay_ += (delay - reply_delay_) / kGatherTuning.plan.reply_delay_window;
-}
-
-double WorkerQueue::EstimateSuccessShare(Duration spare_time) const {
-  const GatherTuning::Plan& tuning = kGatherTuning.plan;
-  const Duration safe_time = Scale(reply_delay_, tuning.safe_reply_delay_count);
-  if (spare_time >= safe_time) return 1;
-  return std::max(std::pow(1.0 * spare_time / safe_time, tuning.success_exponent),
-                  tuning.min_success_share);
+    reply_delay_ += (delay - reply_delay_) / kGatherTuning.history.call_window;
 }
 
 void WorkerQueue::Insert(Call& call) {
@@ -42,15 +34,14 @@ void WorkerQueue::Insert(Call& call) {
   const Time start_time = call.deadline - call.timeout;
   const Duration spare_time = std::max(call.timeout - time.mean, Duration());
   const Time end =
-      call.deadline - std::min(Scale(reply_delay_, kGatherTuning.plan.reply_delay_factor),
-                               Scale(spare_time, kGatherTuning.plan.max_reply_delay_share));
+      call.deadline -
+      std::min(reply_delay_, Scale(spare_time, kGatherTuning.plan.max_reply_delay_share));
   // The lead demotes a gather that is still pending when the guard begins.
   const Time latest_start =
       std::max(end - std::max(time.high, GetMinRiskGuard(call.timeout)),
                start_time + Scale(end - start_time - time.mean, kGatherTuning.plan.min_wait_share));
-  entries_.emplace(
-      position, Entry{&call, time, latest_start,
-                      EstimateSuccessShare(spare_time) * call.spec.weight / call.tree_call_count});
+  entries_.emplace(position,
+                   Entry{&call, time, latest_start, 1.0 * call.spec.weight / call.tree_call_count});
   positions_.emplace(call.call_id, position);
   newest_call_id_ = std::max(newest_call_id_, call.call_id);
   is_plan_due_ |= position.tier != Tier::kSpare;
@@ -116,7 +107,7 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
   if (entries_.empty() && pool_.HasSpareWorker()) return;
   for (const Call* call : reported_calls) {
     const Duration usual_time =
-        Scale(pool_.GetMeanHandlerTime(), kGatherTuning.cost.first_overrun_factor);
+        Scale(pool_.GetMeanHandlerTime(), kGatherTuning.cost.overrun_factor);
     overrun_checks_.emplace(services_.now + std::max(usual_time, call->timeout / 100),
                             call->call_id, services_.now);
   }
@@ -186,8 +177,7 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
   next_plan_time_ =
       now + kGatherTuning.plan.plan_interval_per_call * (jobs_.size() + busy_times_.size());
   // Even if the workers make no progress, the calls fit until then.
-  plan_timer_.Set(now +
-                  std::clamp<Duration>(min_slack, kGatherTuning.plan.min_worker_plan_expiry, 1s));
+  plan_timer_.Set(now + std::clamp<Duration>(min_slack, kMinPlanExpiry, 1s));
 }
 
 std::vector<CoflowId> WorkerQueue::ListCompetitors(uint32_t uid) const {

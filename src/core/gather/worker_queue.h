@@ -64,11 +64,9 @@ class WorkerQueue {
     Call* call;
     HandlerTimePrediction time;
     Time latest_start;
-    double value;  // The weight that the gather is expected to gain, for each of its calls.
+    double value;  // The weight of the gather, for each of its calls.
   };
 
-  // The chance that a gather's slowest reply is on time, if its handlers leave it `spare_time`.
-  [[nodiscard]] double EstimateSuccessShare(Duration spare_time) const;
   void Reject(Call& call, std::vector<CoflowId> competitors,
               std::vector<CallRejection>& rejections);
   void DeliverCalls(std::vector<CallRejection>& rejections);

@@ -338,6 +338,7 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   entry.clock.AddSample(services_.now, frame.sent_time);
   if (is_fresh) {
     entry.last_pong_time = services_.now;
+    entry.last_pong_delay = services_.now - services_.socket_delay - frame.ping_time;
     port_selector_.NotePong(origin.peer);
     // A Ping from another source port says nothing about this host's address.
     if (frame.ping_time > entry.other_port_ping_time &&

@@ -131,6 +131,8 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] Time GetLastDatagramTime(HostId peer) { return GetPeer(peer).last_datagram_time; }
   // Unlike other datagrams, a Pong shows that the path works in both directions.
   [[nodiscard]] Time GetLastPongTime(HostId peer) { return GetPeer(peer).last_pong_time; }
+  // From the Ping of that Pong to the Pong's arrival in the socket.
+  [[nodiscard]] Duration GetLastPongDelay(HostId peer) { return GetPeer(peer).last_pong_delay; }
   // Whether `peer` has sent a datagram after `time`, or after a recent Ping of ProbePeer.
   [[nodiscard]] bool IsResponsive(HostId peer, Time time);
   // The datagrams of all peers that later ones have passed, and that have not arrived since. They
@@ -173,8 +175,9 @@ class Peers final : private HandshakePacer::Delegate {
     Time unanswered_ping_time;                // Of the first Ping since a Pong arrived.
     Time other_port_ping_time = Time::min();  // Of the last Ping from another source port.
     Time last_pong_time;                      // Of a response to this host's Ping.
-    Time handshake_end_time = Time::min();    // See HasRecentlyRestarted.
-    std::optional<Time> address_probe_time;   // Of the first unanswered Ping to both addresses.
+    Duration last_pong_delay{};
+    Time handshake_end_time = Time::min();   // See HasRecentlyRestarted.
+    std::optional<Time> address_probe_time;  // Of the first unanswered Ping to both addresses.
     Time last_disk_notice_time = Time::min();
     Time confirmation_time = Time::min();  // Of the last RequestConfirmation.
     uint8_t unanswered_ping_count = 0;
