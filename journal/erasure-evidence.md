@@ -87,7 +87,8 @@ In each row, the two runs give it the same of both.
 | The lead's witnesses are rolled back to before a bulk coflow's success, and the lead loses its disk. The coflow resumes and misses | The lead loses its disk just before the success | The flows of a miss expire |
 | Every disk is emptied, and a job repeats its `Send`, which fails with `outcome_unknown` | On a new cluster, the lead crashes right after it has created the spec | The new copy is erased |
 
-The first two are the fault model's one exception. In the third, faults have already destroyed every acknowledged copy, the job has an error and the source, and nothing was promised for the new copy.
+The first two are the fault model's one exception. A host that was not rolled back, such as another sender, may still know of the success, but the erasing daemon does not ask every host, and that one may be lost.
+The checker exempts only the second; no seed has shown the first. In the third, faults have already destroyed every acknowledged copy, the job has an error and the source, and nothing was promised for the new copy.
 The literal rule 5 erases in the second and third rows too. In the first it keeps the holder's copy, and leaves orphans after each crash.
 
 These would narrow the third row, but not close it, and were not built: to ask the lead whether it knows the spec's incarnation, which fails once the lead is gone; to keep unconfirmed copies for a day after

@@ -225,11 +225,10 @@ class Checker {
         continue;
       }
       is_expected |= cause != ReadFailureCause::kNone;
-      if (cause < ReadFailureCause::kErased) continue;
-      // A daemon that was rolled back, or told of a miss, acts exactly as after an ordinary crash.
-      const bool lacked_evidence =
-          cause == ReadFailureCause::kErasedAfterRollback || HasObserved(read.coflow, kSawMissed);
-      return AddViolation(lacked_evidence ? "P1/lost-data" : "P1/erased-data", read.coflow,
+      if (cause != ReadFailureCause::kErased) continue;
+      // The flows of a miss expire, so the erasure then only follows from the loss of the success.
+      const bool is_missed = HasObserved(read.coflow, kSawMissed);
+      return AddViolation(is_missed ? "P1/lost-data" : "P1/erased-data", read.coflow,
                           fmt::format("acknowledged, but a daemon erased the last copy of flow {} "
                                       "of host {} by {:.6f} s",
                                       id, read.host, ToSeconds(read.time)),

@@ -14,7 +14,6 @@ enum class ReadFailureCause : uint8_t {
   kDeclaredLost,  // Only hosts in the receiver's removed_host_ids have a copy.
   kLostHistory,   // The receiver or the lead has had to start a new history without its record.
   kErased,        // A daemon has erased the last copy.
-  kErasedAfterRollback,  // The same, and an undeclared rollback had changed that daemon's disk.
 };
 
 struct CheckOptions {

@@ -135,9 +135,9 @@ void AcknowledgementChecker::CheckFailedRead(const FailedCoflowRead& read) {
                                     .allows_unknown_status = read.allows_unknown_status,
                                     .removed_hosts = read.removed_hosts}));
   }
-  const char* check = read.error.code == ErrorCode::kNotFound         ? "P1/false-release"
-                      : *causes.rbegin() >= ReadFailureCause::kErased ? "P1/erased-data"
-                                                                      : nullptr;
+  const char* check = read.error.code == ErrorCode::kNotFound      ? "P1/false-release"
+                      : causes.contains(ReadFailureCause::kErased) ? "P1/erased-data"
+                                                                   : nullptr;
   if (check == nullptr && (causes.contains(ReadFailureCause::kLostHistory) ||
                            (causes.contains(ReadFailureCause::kDeclaredLost) &&
                             read.error.code == ErrorCode::kDataLoss) ||

@@ -156,8 +156,7 @@ class SeedRun final : private EventSink {
             .may_destroy_flows = HasManyDiskFaults()};
   }
 
-  // These are the effects of a lost commit. No bytes may be wrong even then, nor erased by a daemon
-  // with evidence of the faults.
+  // These are the effects of a lost commit. No bytes may be wrong or erased even then.
   void RemoveViolationsBeyondFaultModel(SeedReport& report) {
     static const std::set<std::string_view> kExemptChecks{
         "P1/lost-data",    "P1/false-release", "P1/incomplete", "P1/read-after-release",

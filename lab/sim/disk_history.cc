@@ -31,8 +31,8 @@ DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
   Checkpoint& checkpoint = checkpoints_.emplace_back(Checkpoint{cluster_.GetTime()});
   for (size_t index = 0; index < cluster_.GetOptions().host_count; ++index) {
     const auto host = static_cast<HostId>(index);
-    checkpoint.disks.push_back({host, cluster_.GetHost(host).GetFileSystem().TakeSnapshot(),
-                                handed_over_copies_[host], rolled_back_hosts_.contains(host)});
+    checkpoint.disks.push_back(
+        {host, cluster_.GetHost(host).GetFileSystem().TakeSnapshot(), handed_over_copies_[host]});
   }
   return checkpoint;
 }
@@ -41,8 +41,6 @@ void DiskHistory::HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot 
                                         bool is_undeclared_rollback) {
   replaced_disks_.insert(host);
   handed_over_copies_.erase(host);
-  rolled_back_hosts_.erase(host);
-  if (is_undeclared_rollback) rolled_back_hosts_.insert(host);
   Checkpoint& checkpoint = AddCheckpoint();
   checkpoint.damaged_disk = Disk{host, std::move(old_disk)};
   checkpoint.is_undeclared_rollback = is_undeclared_rollback;
@@ -114,11 +112,10 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
   }
   bool is_stored = checkpoints.empty();
   bool is_on_listed_host = is_stored;
-  bool are_erasers_rolled_back = !attempts.empty();
   for (const CopyId& attempt : attempts) {
     const auto has_attempt = [&](const DiskContents& disk) { return disk.flows.contains(attempt); };
     Time destroyed_until;  // The last time at which a fault explains its absence.
-    Checkpoint* last_presence = nullptr;
+    bool is_present = false;
     for (Checkpoint& checkpoint : checkpoints) {
       const Presence presence = FindOnDisks(checkpoint, has_attempt);
       // A repeated Send writes a copy on which nothing relies until the receiver has stored it.
@@ -130,24 +127,19 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
       } else if (!presence.is_after_fault && presence.is_before_fault) {
         destroyed_until = kNever;
       }
-      if (presence.is_after_fault) last_presence = &checkpoint;
+      is_present = presence.is_after_fault;
     }
     if (read.time < destroyed_until) return ReadFailureCause::kDestroyed;
-    are_erasers_rolled_back &= last_presence != nullptr;
-    if (last_presence == nullptr) continue;
-    const bool is_present = last_presence == &checkpoints.back().get();
-    is_stored |= is_present;
-    for (Disk& disk : last_presence->disks) {
-      if (!has_attempt(disk.GetContents())) continue;
-      is_on_listed_host |= is_present && !read.removed_hosts.contains(disk.host);
-      are_erasers_rolled_back &= disk.is_rolled_back;
-    }
+    if (!is_present) continue;
+    is_stored = true;
+    is_on_listed_host |= std::ranges::any_of(checkpoints.back().get().disks, [&](Disk& disk) {
+      return !read.removed_hosts.contains(disk.host) && has_attempt(disk.GetContents());
+    });
   }
   if (is_on_listed_host) return std::nullopt;
   if (is_stored) return ReadFailureCause::kDeclaredLost;
   for (const CopyId& attempt : attempts) LogHolders(attempt, checkpoints);
-  return are_erasers_rolled_back ? ReadFailureCause::kErasedAfterRollback
-                                 : ReadFailureCause::kErased;
+  return ReadFailureCause::kErased;
 }
 
 void DiskHistory::LogHolders(const CopyId& attempt, const Checkpoints& checkpoints) const {
@@ -202,7 +194,7 @@ ReadFailureCause DiskHistory::FindCause(const FailedFlowRead& read) {
         loss && read.error == ErrorCode::kOutcomeUnknown && HasLostHistory(read.receiver, read);
     return is_unknown ? ReadFailureCause::kLostHistory : ReadFailureCause::kNone;
   }
-  if (loss >= ReadFailureCause::kErased) return *loss;
+  if (loss == ReadFailureCause::kErased) return *loss;
   if (read.error == ErrorCode::kUnavailable && AwaitsRecovery(read.receiver, read.time))
     return ReadFailureCause::kLostHistory;
   if (HasLostHistory(read.receiver, read)) {

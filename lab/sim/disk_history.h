@@ -51,7 +51,6 @@ class DiskHistory final : private DiskObserver {
     MemoryFileSystem::Snapshot snapshot;
     // These copies are as good as erased, although the disk may keep them for long.
     std::vector<CopyId> handed_over_copies;
-    bool is_rolled_back = false;           // Its last replacement was an undeclared rollback.
     std::optional<DiskContents> contents;  // Read on demand.
 
     const DiskContents& GetContents();
@@ -99,7 +98,6 @@ class DiskHistory final : private DiskObserver {
   std::vector<Checkpoint> checkpoints_;
   Time next_checkpoint_time_;  // An earlier one for a failed read is redundant.
   std::vector<Recovery> recoveries_;
-  std::set<HostId> rolled_back_hosts_;                        // See Disk::is_rolled_back.
   std::map<HostId, std::vector<CopyId>> handed_over_copies_;  // Since the disk was replaced.
   std::multiset<HostId> replaced_disks_;                      // Once for each fault.
 };

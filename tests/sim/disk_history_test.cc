@@ -145,14 +145,13 @@ TEST_F(DiskHistoryTest, FlowIsDeclaredLostOnlyIfEveryCopyIsOnARemovedHost) {
   EXPECT_EQ(FailRead(ErrorCode::kDataLoss), kNone);
 }
 
-TEST_F(DiskHistoryTest, OnlyARollbackOfTheErasingDiskCanLeaveItWithoutEvidence) {
+TEST_F(DiskHistoryTest, NoRollbackExcusesAnErasure) {
   const auto holder_disk = GetHost(1).GetFileSystem().TakeSnapshot();
   GetHost(0).RestoreDisk(backups_[0], RestoreKind::kUndeclaredBlocks);
   for (const RestoreKind kind : {RestoreKind::kUndeclaredBlocks, RestoreKind::kFiles}) {
     GetHost(1).RestoreDisk(holder_disk, kind);
     GetHost(1).GetFileSystem().Restore(backups_[1]);
-    EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown),
-              kind == RestoreKind::kFiles ? kErased : kErasedAfterRollback);
+    EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kErased);
   }
 }
 
