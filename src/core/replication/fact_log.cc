@@ -58,7 +58,10 @@ bool FactLog::IsInheritingFacts() const {
 // names the table while it changes.
 void FactLog::InheritFacts(const ReplicaContent& content, bool assume_current) {
   assume_current_ = assume_current;
-  table_.RenewDirectoryId();
+  // After a power loss, only this watermark may keep the next recovery from adopting an erased
+  // fact.
+  table_.RenewDirectoryId(/*keeps_watermark=*/GetHistoryId(content.watermark.epoch) ==
+                          GetHistoryId(table_.GetWatermark().epoch));
   std::vector<FactChange> changes;
   for (const auto& [id, fact] : content.facts) changes.push_back(fact);
   for (const auto& [id, entry] : table_.GetFacts()) {

@@ -207,9 +207,10 @@ void FactTable::DiscardFacts() {
   while (!facts_.empty()) EraseSlice();
 }
 
-void FactTable::RenewDirectoryId() {
+void FactTable::RenewDirectoryId(bool keeps_watermark) {
   watermark_timer_.Stop();
-  record_.watermark = watermark_ = {};
+  if (!keeps_watermark) record_.watermark = {};
+  watermark_ = record_.watermark;
   record_.directory_salt = services_.random() | 1;
   AppendReplicaRecord();
 }

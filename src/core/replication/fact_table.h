@@ -82,8 +82,8 @@ class FactTable {
     return services_.options.directory_id ^ record_.directory_salt;
   }
   [[nodiscard]] bool IsDirectoryIdRenewed() const { return record_.directory_salt != 0; }
-  // For a replica that lacks changes that it has acknowledged. Also resets the watermark.
-  void RenewDirectoryId();
+  // For a replica that lacks changes that it has acknowledged, or is about to be rewritten.
+  void RenewDirectoryId(bool keeps_watermark = false);
   // See ReplicaRecord::has_conflict. ReplaceHistory clears it.
   [[nodiscard]] bool HasConflict() const { return record_.has_conflict; }
   void StoreConflict();

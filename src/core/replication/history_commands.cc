@@ -235,6 +235,10 @@ void HistoryCommands::InheritBestHistory(const WitnessSearch& search) {
     histories[id].hosts.push_back(host);
   };
   add_replica(services_.options.host, table_.GetWitnesses().GetHistory(), GetContent(table_));
+  // An interrupted recovery has no watermark yet. Its table still outranks those that it has
+  // merged.
+  if (IsFirstRecoveredSet(table_.GetWitnesses()))
+    histories.try_emplace(table_.GetWitnesses().GetHistory());
   for (const auto& [host, reader] : readers_) {
     const std::optional<ReplicaContent>& content = reader.GetResult();
     content ? add_replica(host, reader.GetHistory(), *content)

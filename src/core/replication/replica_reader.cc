@@ -10,12 +10,19 @@ ReplicaContent GetContent(const FactTable& table) {
 }
 
 void MergeContent(ReplicaContent& content, const ReplicaContent& other) {
+  // A later epoch has caught up with every committed erasure. An earlier one that lacks one of its
+  // facts is of another life of the owner, which has history 0 too under release 0.5.0.
+  const auto get_erased_version = [](const ReplicaContent& replica, const ReplicaContent& peer) {
+    return replica.watermark.epoch < peer.watermark.epoch ? FactVersion{} : replica.watermark;
+  };
   absl::erase_if(content.facts, [&](const auto& entry) {
-    return entry.second.version <= other.watermark && !other.facts.contains(entry.first);
+    return entry.second.version <= get_erased_version(other, content) &&
+           !other.facts.contains(entry.first);
   });
   for (const auto& [id, fact] : other.facts) {
     const auto own = content.facts.find(id);
-    if (fact.version > (own != content.facts.end() ? own->second.version : content.watermark))
+    if (fact.version >
+        (own != content.facts.end() ? own->second.version : get_erased_version(content, other)))
       content.facts[id] = fact;
   }
   content.watermark = std::max(content.watermark, other.watermark);
