@@ -133,6 +133,18 @@ TEST_F(TransferTest, BytesThatDoNotMatchTheChecksumAreNeverDelivered) {
   EXPECT_EQ(GetStatuses(coflow.watch).back(), Status::kMissed);
 }
 
+// K1101. The sender's own copy shows that the source has changed.
+TEST_F(TransferTest, LargeSourceThatDoesNotMatchTheChecksumIsSentOnlyOnce) {
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)});
+  Open(coflow);
+  SendRequest request = MakeSendRequest(coflow.spec, 0, {.size = 3'000'000});
+  ++request.checksum;
+  EXPECT_EQ(GetError(GetHost(1).Submit(request)), ErrorCode::kDataLoss);
+  EXPECT_EQ(GetHost(0).GetMetrics().checksum_failures, 1U);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], 3'000'000)), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, 0, 3'000'000), SizeIs(1));
+}
+
 TEST_F(TransferTest, AnotherUserIsDenied) {
   const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(0, 1, 1)}, 100);
   GetHost(0).SetUid(kSimulatedUid + 1);

@@ -24,7 +24,7 @@ constexpr uint64_t kCopySliceBytes = 2 << 20;
 bool CopyWriter::Job::IsBlob() const { return record.attempt.size > kMaxLoggedFlowBytes; }
 
 CopyWriter::CopyWriter(NodeServices& services, LogWriter& log, CopyStore& copies,
-                       std::function<void(const CopyId&)> on_finished)
+                       Callback on_finished)
     : services_(services),
       log_(log),
       copies_(copies),
@@ -80,9 +80,9 @@ bool CopyWriter::IsStalledSince(const CopyId& id, Time time) const {
          });
 }
 
-void CopyWriter::FailCopy(const CopyId& id) {
+void CopyWriter::FailCopy(const CopyId& id, bool is_source_changed) {
   CancelCopy(id);
-  on_finished_(id);
+  on_finished_(id, is_source_changed);
 }
 
 void CopyWriter::ForgetReleasedSources() {
@@ -104,7 +104,7 @@ void CopyWriter::Poll() {
   const Duration sync_delay = unsynced_log_bytes_ < kEarlySyncBytes ? batch.sync_delay : 0s;
   log_.WaitUntilDurable(sync_delay, [this, batch = std::move(batch)] {
     unsynced_log_bytes_ -= batch.size;
-    for (const CopyId& id : batch.ids) on_finished_(id);
+    for (const CopyId& id : batch.ids) on_finished_(id, /*is_source_changed=*/false);
   });
 }
 
@@ -122,7 +122,7 @@ void CopyWriter::PollBlobs() {
       open_blobs_.erase(id);
       AppendCopy(id, job, nullptr);
     } else if (state.checksum || state.is_lost) {
-      FailCopy(id);
+      FailCopy(id, /*is_source_changed=*/!state.is_lost);
     }
     next = open_blobs_.upper_bound(id);
   }

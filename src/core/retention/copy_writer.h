@@ -11,10 +11,12 @@ namespace coflow {
 
 class CopyWriter {
  public:
+  // `is_source_changed`: the bytes of a blob do not match its checksum.
+  using Callback = std::function<void(const CopyId& id, bool is_source_changed)>;
+
   // `on_finished` runs when a copy is synced, or has failed because its source is unreadable or
   // does not match the checksum.
-  CopyWriter(NodeServices& services, LogWriter& log, CopyStore& copies,
-             std::function<void(const CopyId&)> on_finished);
+  CopyWriter(NodeServices& services, LogWriter& log, CopyStore& copies, Callback on_finished);
 
   // Starts or continues a copy, of which the first `granted_size` bytes are due. Earlier deadlines
   // are served first.
@@ -87,12 +89,12 @@ class CopyWriter {
   void StoreChunk(const CopyId& id, Job& job, PayloadRef chunk);
   void AppendCopy(const CopyId& id, Job& job, PayloadRef payload);
   void FlushSharedRecord();
-  void FailCopy(const CopyId& id);
+  void FailCopy(const CopyId& id, bool is_source_changed = false);
 
   NodeServices& services_;
   LogWriter& log_;
   CopyStore& copies_;
-  std::function<void(const CopyId&)> on_finished_;
+  Callback on_finished_;
   std::map<CopyId, Job> jobs_;
   std::map<QueueKey, Queue> queues_;
   std::vector<SourceRead> reads_;

@@ -147,8 +147,17 @@ void Sender::HandleSilentReceiver(HostId receiver) {
 bool Sender::HandleGrant(HostId peer, const GrantFrame& frame) {
   const auto found = coflows_.find(frame.key);
   SentFlow* flow = found == coflows_.end() ? nullptr : found->second.FindFlow(peer, frame.flow_id);
-  if (flow != nullptr) found->second.HandleGrant(*flow, frame);
-  return flow != nullptr;
+  if (flow == nullptr) return false;
+  // The first pass can have preceded the change, but another would only delay the error.
+  if (flow->is_source_changed && frame.range.begin == 0 && !frame.RequestsAnnouncement() &&
+      flow->GetSentSize() == flow->GetSize()) {
+    FailFlow(flow->GetCopyId(),
+             {ErrorCode::kDataLoss,
+              "the bytes do not match the checksum; the source changed after Send"});
+  } else {
+    found->second.HandleGrant(*flow, frame);
+  }
+  return true;
 }
 
 void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
@@ -220,8 +229,11 @@ void Sender::FailFlow(const CopyId& id, const Error& cause) {
   });
 }
 
-void Sender::HandleCopyEnd(const CopyId& id) {
-  if (SentFlow* flow = FindFlow(id)) flow->coflow.HandleCopyEnd(*flow);
+void Sender::HandleCopyEnd(const CopyId& id, bool is_source_changed) {
+  SentFlow* flow = FindFlow(id);
+  if (flow == nullptr) return;
+  flow->is_source_changed = is_source_changed;
+  flow->coflow.HandleCopyEnd(*flow);
 }
 
 size_t Sender::CountCoflows() const {

@@ -30,7 +30,7 @@ class Sender {
         placement_(placement),
         copies_(copies),
         find_received_payload_(std::move(find_received_payload)),
-        copy_writer_(services_, log, copies, [this](const CopyId& id) { HandleCopyEnd(id); }),
+        copy_writer_(services_, log, copies, std::bind_front(&Sender::HandleCopyEnd, this)),
         receiver_monitor_(services_, ports.GetPeers(), GetSilenceLimit(services_),
                           [this](HostId receiver) { HandleSilentReceiver(receiver); }) {}
 
@@ -77,7 +77,7 @@ class Sender {
   }
   Result<> CheckCopyRoom(const CopyId& id, const CoflowSpec& spec, uint64_t size);
   SentFlow* FindFlow(const CopyId& id);
-  void HandleCopyEnd(const CopyId& id);
+  void HandleCopyEnd(const CopyId& id, bool is_source_changed);
   void RememberOutcome(CoflowKey key, const Outcome& outcome);
   void HandleSilentReceiver(HostId receiver);
   void AddSourceBytes(uint32_t uid, uint64_t size);

@@ -52,6 +52,7 @@ struct SentFlow : OutboundTransfer {
   bool is_spilled = false;          // The source is now in this host's store.
   bool has_copy_ended = false;      // This Send's copy is synced, or has failed.
   bool is_copied_here = false;      // Otherwise only SpillFlow makes a copy on this host.
+  bool is_source_changed = false;   // The copy has failed its checksum.
   bool is_copy_pending = false;     // This Send has yet to produce the second copy.
   bool needs_confirmation = false;  // The first Offer preceded the sync of that copy.
   bool is_unscheduled = false;      // That Offer let the whole flow leave without a grant.
