@@ -71,7 +71,8 @@ void RecoveryOperator::ApplyRemedy(HostId id, const HistoryStatus& status) {
   hosts_[id].next_remedy_time = now + kRemedyInterval;
   remedies_.push_back({hosts_[id].stall_time, now, fmt::format("host {}: {}", id, status.message)});
   options_.log("operator reads " + remedies_.back().description);
-  if (status.state == HistoryState::kFenced) return RestartHost(id);
+  if (std::exchange(hosts_[id].needs_restart, false) || status.state == HistoryState::kFenced)
+    return RestartHost(id);
   status.state == HistoryState::kNeedsInit ? InitializeHost(id) : RecoverHost(id);
   cluster_.GetHost(id).Wake();
 }
@@ -104,6 +105,8 @@ void RecoveryOperator::RecoverHost(HostId id) {
                                   summary->is_new_history, summary->is_quarantined,
                                   fmt::join(summary->source_hosts, ", "))
                     : summary.error().message));
+        hosts_[id].needs_restart =
+            !summary && summary.error().message.find("restart it") != std::string::npos;
         disks_.FinishRecovery(index, summary ? assumes_current || !summary->is_quarantined
                                              : !MayHaveTakenEffect(summary.error()));
       });

@@ -39,6 +39,7 @@ class RecoveryOperator {
     Time stall_time;  // The host has had a quorum at least until then.
     Time error_time = kNever;
     Time next_remedy_time;
+    bool needs_restart = false;  // The error of `coflow recover` has asked for that.
   };
 
   void PollHosts();
