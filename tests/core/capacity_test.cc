@@ -109,6 +109,16 @@ TEST_F(CapacityTest, QueueOfCrossTrafficIsNotTakenForTheBaseRoundTrip) {
   EXPECT_NEAR(GetHost(0).GetMetrics().ingress_capacity_bytes_per_second * 8e-6, 100, 10);
 }
 
+// K1102. A trial of LossLimit can set as low a rate for a second.
+TEST_F(CapacityTest, BacklogOfALowRateEndsWithThatRate) {
+  Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});
+  cluster->SetConfiguredMbps(0, 0.1);
+  Launch(0, {.timeout = 10s, .flows = MakeFanIn(0, 1, kSenderCount)}, 100'000);
+  OfferFanIns(10, 17ms, 1000);
+  cluster->SetConfiguredMbps(0, 1000);
+  ExpectOnTime(OfferFanIns(1, 0ms, 100'000).front());
+}
+
 // A token bucket before host 0 passes `policer_mbps`, and drops the excess without a queue.
 class PolicerTest : public CapacityTest {
  protected:

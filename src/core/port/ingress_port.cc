@@ -124,6 +124,11 @@ void IngressPort::UpdatePacer() {
   const Time now = services_.now;
   const Duration unscheduled_time = std::exchange(unscheduled_time_, {});
   const Time latest_time = now + GetByteTime(services_.options.port_buffer_bytes);
+  // The backlog can have been charged at a far lower rate than the present one.
+  if (port_idle_time_ > latest_time) {
+    port_idle_time_ = std::min(port_idle_time_, latest_time + GetPayloadTime(GetChargedSize()) +
+                                                    GetPacingTime(reserved_work_));
+  }
   // One datagram may be in transmission, so only a longer gap shows that the port was idle.
   const Duration idle_time =
       std::max(now - GetByteTime(services_.options.mtu + kFramingBytes) - arrival_clock_, {});
