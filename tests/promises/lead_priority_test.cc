@@ -43,6 +43,24 @@ TEST_F(LeadPriorityTest, RestartInALargeClusterDemotesEverySenderOfAQuery) {
   ExpectOnePrioritySoon();
 }
 
+// K1103. The Offers are spread over a tenth of the timeout, and the lead cannot catch up.
+TEST_F(LeadPriorityTest, RestartedLeadDoesNotAssumeThatItsOwnFlowsAreUndemoted) {
+  Start({.host_count = 30});
+  Coflow coflow = Create(0, {.timeout = 5s, .flows = MakeFanIn(29, 0, 20)});
+  Restart(0);
+  Time payload_time;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.has_payload) payload_time = cluster->GetTime();
+    return !HasFrame<WitnessStateFrame>(datagram);
+  });
+  const Time send_time = cluster->GetTime();
+  for (const ExpectedFlow& flow : coflow.flows) Send(coflow, {flow.id, 29, 0}, 3000);
+  cluster->RunFor(2s);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_GT(payload_time, send_time);
+  EXPECT_LT(payload_time - send_time, 200ms);
+}
+
 TEST_F(LeadPriorityTest, ResumedDemotionReachesAReceiverAfterAPartition) {
   for (Duration delay = 2s; delay < 2400ms; delay += 100ms) {
     StartRecording(30);

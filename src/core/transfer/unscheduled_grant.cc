@@ -53,8 +53,10 @@ InitialGrant ComputeUnscheduledGrant(const Ports& ports, const OutboundGroup& gr
   const TransportOptions& transport = services.options.transport;
   const uint64_t size = ComputeUnscheduledSize(ports, spec, transfer);
   // Nobody tells a sender of a demotion before it has announced a flow, so its permission is short.
-  const Time expiry =
-      spec.lead == services.options.host ? kNever : services.now + kMaxUrgentTimeout;
+  // Only the incarnation that has created the coflow is sure to know of one.
+  const bool is_current_lead =
+      spec.lead == services.options.host && spec.lead_boot_id == services.options.boot_id;
+  const Time expiry = is_current_lead ? kNever : services.now + kMaxUrgentTimeout;
   // The other senders are assumed to resemble this one.
   const uint64_t incast_bytes =
       spec.max_fan_in * ComputePayloadWork(services, size + kAnnouncementExtraBytes).wire_bytes;
