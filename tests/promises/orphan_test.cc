@@ -338,6 +338,17 @@ TEST_F(LastPartnerTest, DrainWaitsUntilThePartnerHasTheOrphans) {
   ExpectOrphans(1, coflow, 1, kFlowBytes, OrphanCause::kReceiverRemoved);
 }
 
+// K1104. The witnesses have erased the manifest, so the receiver seems to have left without flows.
+TEST_F(LastPartnerTest, DrainWaitsAlthoughTheReceiverIsNoLongerListedAsRemoved) {
+  DropFrames<CopyOfferFrame>(INT_MAX);
+  RemoveReceiver();
+  cluster->RunFor(cluster->GetOptions().node.copy_retention);
+  cluster->SetMembers({0}, true);
+  cluster->OmitMembers({0});
+  cluster->RunFor(30s);
+  EXPECT_FALSE(WaitForDrain(sender));
+}
+
 TEST_F(LastPartnerTest, PartnerDoesNotReturnPrunedOrphans) {
   RemoveReceiver();
   ASSERT_TRUE(PruneOrphans(sender, coflow));

@@ -175,6 +175,10 @@ bool CopyStore::IsInCurrentGeneration(CoflowKey key, HostId receiver) {
   return set != nullptr && set->generation == continuity_.GetGeneration(receiver);
 }
 
+bool CopyStore::IsFirstSetInCurrentGeneration(HostId receiver) {
+  return IsInCurrentGeneration(keys_by_receiver_.lower_bound({receiver, 0})->second, receiver);
+}
+
 void CopyStore::ConfirmCopies(CoflowKey key, HostId receiver) {
   CopySet* set = FindSet(key, receiver);
   if (set == nullptr) return;

@@ -121,9 +121,11 @@ size_t CopyMirror::CountRequiredCopies(
     absl::FunctionRef<bool(HostId)> has_left_without_flows) const {
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    // The facts of a removed receiver are erased whether or not it had flows.
-    const bool is_obsolete =
-        !services_.options.membership->IsRemoved(receiver) && has_left_without_flows(receiver);
+    // The facts of a removed receiver are erased whether or not it had flows. The removal ends the
+    // copies' generation, which outlasts its entry in removed_host_ids.
+    const bool is_obsolete = !services_.options.membership->IsRemoved(receiver) &&
+                             has_left_without_flows(receiver) &&
+                             copies_.IsFirstSetInCurrentGeneration(receiver);
     if (!is_obsolete && !IsHandedOver(receiver)) total_count += copy_count;
   }
   return total_count;

@@ -109,6 +109,8 @@ class CopyStore {
   // Whether this host knows, without a response of `receiver`, that it has seen no other directory
   // or lost position of that host since these copies were written or confirmed.
   [[nodiscard]] bool IsReceiverContinuous(CoflowKey key, HostId receiver);
+  // For a receiver that has copies here. A removal ends the generation of all of them.
+  [[nodiscard]] bool IsFirstSetInCurrentGeneration(HostId receiver);
   void MergeOutcome(CoflowKey key, HostId receiver, const Outcome& outcome);
   // The copy must exist.
   void SetIntegrity(const CopyId& id, Integrity integrity);
