@@ -306,6 +306,18 @@ TEST_F(OrphanTest, DrainHandsOverTheCopiesOfARemovedReceiver) {
   EXPECT_GE(cluster->SumMetrics().orphaned_flows, 2U);
 }
 
+TEST_F(OrphanTest, PowerLossBeforeTheFirstSyncLeavesNoOrphan) {
+  Start({.host_count = 6});
+  GetHost(0).Kill();
+  GetHost(sender).LosePower();
+  StartHosts({sender});
+  Coflow coflow = Create(0, {.timeout = 900ms, .flows = {{0, 0, sender}}});
+  ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), ErrorCode::kOutcomeUnknown);
+  StartHosts({0});
+  cluster->RunFor(60s);
+  ExpectNothingStored();
+}
+
 // Host 1 is the only partner for the copy on host 2, whose receiver has been removed.
 class LastPartnerTest : public OrphanTest {
  protected:

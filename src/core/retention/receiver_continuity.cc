@@ -11,7 +11,9 @@ void ReceiverContinuity::RestoreRecord(HostId receiver, const ContinuityRecord& 
 }
 
 void ReceiverContinuity::FinishReplay(const IncarnationLog& incarnations) {
-  is_directory_new_ = incarnations.IsDirectoryNew();
+  // The log cannot tell, because a power loss can take the record of the first incarnation.
+  const DirectoryOrigin origin = log_.GetStore().GetLogOrigin().directory;
+  is_directory_new_ = origin == DirectoryOrigin::kCreated || origin == DirectoryOrigin::kReplaced;
   for (auto& [receiver, entry] : entries_)
     entry.is_from_backup = incarnations.IsInherited(entry.record_sequence);
 }
