@@ -189,14 +189,28 @@ struct ReceiverFact {
 // The key of a host's ConversionFacts, which have FactKind::kReceiver and the indexes from 1.
 inline constexpr CoflowKey kConversionKey = 0;
 
+// A time on the clock of one incarnation of a lead.
+struct LeadTime {
+  BootId boot_id = 0;
+  Time time;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{boot_id}, time);
+  }
+};
+
 // When the daemon started on which `coflow recover` has begun this history.
 struct RecoveryFact {
   std::optional<ClockTime> start_time;  // Absent once no coflow from before it can be running.
   Duration min_age{};                   // When this was written; it replaces a lost clock.
+  // Each is later than `start_time`, and so are the coflows that its lead has created since.
+  std::vector<LeadTime> later_times;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(start_time, min_age);
+    SerializeTrailingFields(codec, later_times);
   }
 };
 

@@ -385,10 +385,13 @@ struct CopyHandoverFrame {
 struct CopySearchFrame {
   uint64_t search_id = 0;
   bool is_ack = false;
+  uint64_t membership_digest = 0;  // With `is_ack`: see ComputeMembershipDigest. 0.6.0 sends none.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{search_id}, is_ack);
+    if (Codec::kIsDecoder || membership_digest != 0)
+      SerializeTrailingFields(codec, membership_digest);
   }
 };
 

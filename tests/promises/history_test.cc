@@ -128,16 +128,20 @@ TEST_P(HistoryTest, HostThatLosesItsDiskAgainFindsBothOnTheWitnesses) {
 
 // Host 9 has the only copy of the early flow.
 TEST_P(HistoryTest, HolderThatIsHeardFirstKeepsItsCopy) {
-  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
-    return datagram.source < 8 || !HasFrame<WitnessStateFrame>(datagram);
-  });
-  HealCluster();
-  cluster->RunFor(30s);
-  cluster->GetFabric().SetFilter(nullptr);
-  cluster->RunFor(30s);
-  Restart(0);
-  ASSERT_TRUE(RecoverHistory(0));
-  ExpectRecoveredFlows();
+  for (const Duration duration : {5s, 30s, 60s}) {
+    SCOPED_TRACE(duration / 1s);
+    SetUp();
+    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+      return datagram.source < 8 || !HasFrame<WitnessStateFrame>(datagram);
+    });
+    HealCluster();
+    cluster->RunFor(duration);
+    cluster->GetFabric().SetFilter(nullptr);
+    cluster->RunFor(30s);
+    Restart(0);
+    ASSERT_TRUE(RecoverHistory(0));
+    ExpectRecoveredFlows();
+  }
 }
 
 TEST_P(HistoryTest, RecoverySurvivesAFaultAtAnyTime) {

@@ -65,6 +65,31 @@ TEST_F(LostCopyTest, FlowIsNotLostWhileTheClusterFileOmitsItsHolder) {
   EXPECT_THAT(ReadVerified(stored, kReceiverHost, flow_size), testing::ElementsAre(0));
 }
 
+TEST_F(LostCopyTest, FlowIsNotLostWhileTheClusterFileOmitsItsMirror) {
+  Start({.host_count = 9});
+  StoreFlows(1, 1000);
+  cluster->RunFor(3s);
+  LoseDisk(kReceiverHost);
+  cluster->RunFor(30s);
+  std::vector<HostId> mirror_hosts;
+  for (HostId host = kHolderHost + 1; host < 9; ++host) {
+    if (GetHost(host).GetMetrics().held_copies > 0) mirror_hosts.push_back(host);
+  }
+  ASSERT_THAT(mirror_hosts, testing::SizeIs(1));
+  cluster->GetFabric().Partition(mirror_hosts);
+  Restart(kHolderHost, /*wipe_disk=*/true);
+  ASSERT_TRUE(GetHost(kReceiverHost).Start());
+  cluster->OmitMembersAt(kReceiverHost, mirror_hosts);
+  cluster->RunFor(20s);
+  const Log read = GetHost(kReceiverHost).Submit(ReadRequest{stored.spec});
+  ASSERT_EQ(GetError(read), ErrorCode::kUnavailable);
+  EXPECT_THAT(read->GetLast<Error>()->message, testing::HasSubstr("cluster file"));
+  EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().flows_lost, 0);
+  cluster->OmitMembersAt(kReceiverHost, {});
+  cluster->GetFabric().HealPartitions();
+  EXPECT_THAT(ReadVerified(stored, kReceiverHost, flow_size), testing::ElementsAre(0));
+}
+
 TEST_F(LostCopyTest, FirstCopiesOfLocalFlowsDoNotDelayARepair) {
   Start({.host_count = 5, .fabric = {.link_mbps = 10}});
   StoreFlows(20, 1000);

@@ -47,6 +47,8 @@ class QuarantineTest : public ScenarioTest {
     GetHost(0).Wake();
     return result;
   }
+  // `coflow recover` changes nothing before that.
+  Duration GetSearchDuration() { return cluster->GetOptions().node.outcome_timeout; }
   void Recover(bool assume_current = false) {
     const RecoveryResult result = StartRecovery(assume_current);
     ASSERT_TRUE(cluster->RunUntil([&] { return result->has_value(); }, 60s));
@@ -173,11 +175,28 @@ TEST_F(QuarantineTest, PowerLossDuringTheRecoveryUndoesNoRelease) {
     RestoreFiles(snapshots);
     cluster->RunFor(5s);
     StartRecovery(/*assume_current=*/false);
-    cluster->RunFor(delay);
+    cluster->RunFor(GetSearchDuration() + delay);
     GetHost(0).LosePower();
     Restart(0);
     Recover();
     ExpectQuarantine(coflow);
+  }
+}
+
+TEST_F(QuarantineTest, BulkCoflowFromJustAfterTheRecoveryIsNotQuarantinedByARestart) {
+  for (const HostId lead : {0, 4}) {
+    SCOPED_TRACE(lead);
+    SetUp();
+    StoreCoflow();
+    RestoreFiles(TakeSnapshots(replica_hosts));
+    Recover();
+    Coflow coflow = Create(lead, {.timeout = 600s, .flows = {{0, 0, kSender}, {1, 0, kSender}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], kFlowBytes);
+    cluster->RunFor(60s);
+    Restart(0);
+    ASSERT_EQ(GetError(Send(coflow, coflow.flows[1], kFlowBytes)), std::nullopt);
+    EXPECT_TRUE(IsReadable(coflow));
   }
 }
 

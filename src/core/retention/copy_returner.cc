@@ -1,5 +1,6 @@
 #include "core/retention/copy_returner.h"
 
+#include "core/retention/copy_search.h"
 #include "core/retention/repair_tuning.h"
 
 namespace coflow {
@@ -42,8 +43,10 @@ void CopyReturner::AdvancePass(HostId receiver) {
     search.pass.OfferCopy(receiver, *copy, IfUnreachable::kWait);
   if (!search.pass.IsFinished()) return;
   if (search.needs_repetition) return search.timer.SetIfEarlier(services_.now);
-  if (!search.pass.HasSuspects() && !copies_.GetTombstones().HasTombstones(receiver))
-    transmitter_.Post(receiver, CopySearchFrame{search.id, /*is_ack=*/true});
+  if (search.pass.HasSuspects() || copies_.GetTombstones().HasTombstones(receiver)) return;
+  transmitter_.Post(receiver,
+                    CopySearchFrame{search.id, /*is_ack=*/true,
+                                    ComputeMembershipDigest(*services_.options.membership)});
 }
 
 }  // namespace coflow

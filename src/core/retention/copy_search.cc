@@ -6,6 +6,16 @@
 
 namespace coflow {
 
+uint64_t ComputeMembershipDigest(const Membership& membership) {
+  std::vector<HostId> hosts(membership.removed_hosts.begin(), membership.removed_hosts.end());
+  for (size_t index = 0; index < membership.link_mbps.size(); ++index) {
+    if (const auto host = static_cast<HostId>(index); membership.Contains(host))
+      hosts.push_back(host);
+  }
+  std::ranges::sort(hosts);
+  return ComputeChecksum(std::as_bytes(std::span(hosts))) | 1;
+}
+
 CopySearch::Request::Request(CopySearch& search, HostId host)
     : start_time(search.services_.now), retry(search.peers_, [&search, host] {
         search.transmitter_.Post(host, CopySearchFrame{search.search_id_});
@@ -44,6 +54,7 @@ void CopySearch::Start() {
   requests_.clear();
   was_settled_ = false;
   const Membership& membership = *services_.options.membership;
+  membership_digest_ = ComputeMembershipDigest(membership);
   for (size_t index = 0; index < membership.link_mbps.size(); ++index) {
     const auto host = static_cast<HostId>(index);
     if (host != services_.options.host && membership.Contains(host))
@@ -60,7 +71,15 @@ void CopySearch::AskHost(HostId host, Duration delay) {
 }
 
 void CopySearch::HandleAck(HostId peer, const CopySearchFrame& frame) {
-  if (frame.search_id != search_id_ || requests_.erase(peer) == 0) return;
+  const auto request = requests_.find(peer);
+  if (frame.search_id != search_id_ || request == requests_.end()) return;
+  // A host that this one's cluster file omits can have a mirror. The request is repeated until the
+  // files agree.
+  if (frame.membership_digest != 0 && frame.membership_digest != membership_digest_) {
+    request->second.has_other_cluster_file = true;
+    return;
+  }
+  requests_.erase(request);
   unsearched_holders_.erase(peer);
   if (!requests_.empty()) return;
   was_settled_ = false;
@@ -88,9 +107,10 @@ void CopySearch::HandleMembership() {
 
 bool CopySearch::IsSettled() const {
   return std::ranges::all_of(requests_, [&](const auto& entry) {
-    return services_.now >=
-           std::max(entry.second.start_time, peers_.GetLastHeardTime(entry.first)) +
-               services_.options.outcome_timeout;
+    return entry.second.has_other_cluster_file ||
+           services_.now >=
+               std::max(entry.second.start_time, peers_.GetLastHeardTime(entry.first)) +
+                   services_.options.outcome_timeout;
   });
 }
 
@@ -101,6 +121,11 @@ std::optional<HostId> CopySearch::FindPendingHost() const {
     return host != kUnknownHost && !membership.Contains(host) && !membership.IsRemoved(host);
   });
   return holder == unsearched_holders_.end() ? std::nullopt : std::optional(*holder);
+}
+
+bool CopySearch::HasOtherClusterFile(HostId host) const {
+  const auto request = requests_.find(host);
+  return request != requests_.end() && request->second.has_other_cluster_file;
 }
 
 size_t CopySearch::CountSoughtFlows() const {

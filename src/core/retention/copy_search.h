@@ -9,6 +9,9 @@
 
 namespace coflow {
 
+// Of the hosts that are listed or declared removed. It is never 0.
+uint64_t ComputeMembershipDigest(const Membership& membership);
+
 class CopySearch {
  public:
   CopySearch(NodeServices& services, Transmitter& transmitter, Peers& peers,
@@ -34,7 +37,9 @@ class CopySearch {
   // A host that has not offered all its copies. That can be a holder that the cluster file omits
   // without listing it in removed_host_ids, since the file may be outdated.
   [[nodiscard]] std::optional<HostId> FindPendingHost() const;
-  // The lost flows that such a host may have.
+  // Whether `host` has responded, but may know of hosts that this search does not ask.
+  [[nodiscard]] bool HasOtherClusterFile(HostId host) const;
+  // The lost flows that a pending host may have.
   [[nodiscard]] size_t CountSoughtFlows() const;
 
  private:
@@ -42,6 +47,7 @@ class CopySearch {
     Request(CopySearch& search, HostId host);
 
     Time start_time;
+    bool has_other_cluster_file = false;
     Retry retry;
   };
 
@@ -58,6 +64,7 @@ class CopySearch {
   // The holdings with absent flows, and how many of those the counter flows_lost includes.
   absl::btree_map<CoflowKey, size_t> reported_loss_counts_;
   uint64_t search_id_ = 0;  // 0 if there is no search.
+  uint64_t membership_digest_ = 0;
   bool is_current_ = false;
   bool was_settled_ = false;  // At the last tick.
   std::map<HostId, Request> requests_;

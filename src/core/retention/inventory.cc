@@ -308,10 +308,10 @@ void Inventory::SetQuarantine(Holding& holding, Quarantine quarantine) {
 }
 
 void Inventory::CheckCreationTime(Holding& holding) {
-  if (holding.open_count > 0 && holding.quarantine == Quarantine::kNone &&
-      recovery_marker_.MayHaveLostFacts(holding.spec, holding.deadline)) {
-    SetQuarantine(holding, Quarantine::kRecovered);
-  }
+  if (holding.open_count == 0 || holding.quarantine != Quarantine::kNone) return;
+  recovery_marker_.MayHaveLostFacts(holding.spec, holding.deadline)
+      ? SetQuarantine(holding, Quarantine::kRecovered)
+      : recovery_marker_.RecordLaterCoflow(holding.spec);
 }
 
 bool Inventory::RestoreAcceptedManifest(Holding& holding, uint64_t accepted_sum) {

@@ -432,6 +432,14 @@ Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) 
                      flow.attempt.flow_id, holding.spec.id)
         .value();
   }
+  if (search_.HasOtherClusterFile(*host)) {
+    return MakeError(
+               ErrorCode::kUnavailable,
+               "this host lost flow {} of coflow {}, and the cluster file of host {} lists "
+               "other hosts, which may have a copy; give every host the same file, and reload",
+               flow.attempt.flow_id, holding.spec.id, *host)
+        .value();
+  }
   return MakeError(ErrorCode::kUnavailable,
                    "this host lost flow {} of coflow {}, and host {}, which may have a copy, has "
                    "not returned it; start that host, or list it in removed_host_ids",

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/replication/fact_log.h"
+#include "wire/facts.h"
 
 namespace coflow {
 
@@ -17,7 +18,11 @@ class RecoveryMarker {
   // Whether a recovery can have lost facts about a coflow with this `deadline` on this host's
   // clock.
   [[nodiscard]] bool MayHaveLostFacts(const CoflowSpec& spec, Time deadline) const;
-  // The same, or it is recomputable, and so has no facts, and may be older than this incarnation.
+  // For a coflow of which MayHaveLostFacts is false. The estimate of its start gets worse with its
+  // age, so this keeps the result.
+  void RecordLaterCoflow(const CoflowSpec& spec);
+  // The same as MayHaveLostFacts, or it is recomputable, and so has no facts, and may be older than
+  // this incarnation.
   [[nodiscard]] bool MayHaveLostRecord(const CoflowSpec& spec, Time deadline) const;
 
  private:
@@ -28,6 +33,7 @@ class RecoveryMarker {
   FactLog& facts_;
   const Time node_start_time_ = services_.now;
   std::optional<Time> start_time_;  // See RecoveryFact. It errs on the late side.
+  std::vector<LeadTime> later_times_;
   Timer timer_{services_.timers, [this] { WriteFact(); }};
 };
 

@@ -12,10 +12,12 @@ constexpr Duration kLeadProbeInterval = kMaxUrgentBackoff;
 }  // namespace
 
 Error MakeUnknownOutcomeError(const CoflowSpec& spec) {
-  return MakeError(ErrorCode::kOutcomeUnknown,
-                   "the outcome of coflow {} is unknown: lead {} or a receiver restarted, is "
-                   "unreachable, or no longer has a record of it",
-                   spec.id, spec.lead)
+  return MakeError(
+             ErrorCode::kOutcomeUnknown,
+             "the outcome of coflow {} is unknown: lead {} or a receiver restarted, is "
+             "unreachable, lacks its witnesses, or no longer has a record of it; if that lasts, "
+             "`coflow doctor` on those hosts names the remedy",
+             spec.id, spec.lead)
       .value();
 }
 

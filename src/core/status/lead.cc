@@ -13,8 +13,6 @@ Result<> CheckIsLead(const NodeServices& services, const CoflowSpec& spec, const
                    spec.lead, services.options.host);
 }
 
-Time GetCreationTime(const CoflowSpec& spec) { return Time(Duration(spec.rank)) - spec.timeout; }
-
 }  // namespace
 
 Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,

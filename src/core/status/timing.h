@@ -18,6 +18,11 @@ inline bool IsCurrentLead(const NodeServices& services, const CoflowSpec& spec) 
   return spec.lead == services.options.host && spec.lead_boot_id == services.options.boot_id;
 }
 
+// On the clock of the incarnation `spec.lead_boot_id`.
+inline Time GetCreationTime(const CoflowSpec& spec) {
+  return Time(Duration(spec.rank)) - spec.timeout;
+}
+
 class Timing {
  public:
   Timing(const NodeServices& services, const RttEstimator& rtt, const LogWriter& log,
