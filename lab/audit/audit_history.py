@@ -23,11 +23,13 @@ class History:
 
     def __init__(self, path: Path) -> None:
         self._file = path.open("ab", buffering=0)
+        self.record_count = 0
 
     def close(self) -> None:
         self._file.close()
 
     def append_record(self, kind: str, **fields: Any) -> Record:
+        self.record_count += 1
         record = {"kind": kind, "time": time.time(), **fields}
         self._file.write(f"\n{json.dumps(record)}\t".encode())  # The tab marks a whole record.
         return record

@@ -21,6 +21,10 @@ from audit_workload import Attempt, Move, Plan, create_plan, draw_size
 SETTLE_SECONDS = 22
 FINAL_READ_SECONDS = 20
 STALL_PROBE_SECONDS = 0.001
+# The CPU time of the job's own work, on its largest payloads and for each record. Any further CPU
+# time of its event loop is the library's, and no stall.
+PAYLOAD_CPU_SECONDS = 0.025
+RECORD_CPU_SECONDS = 0.001
 # The service "limited" has this many workers on each host, and this mean handler time.
 WORKER_COUNT = 2
 HANDLER_SECONDS = 0.01
@@ -90,9 +94,13 @@ class Job:
         """Records each interval in which the job's event loop was overdue with a timer."""
         tick_time = time.time()
         while True:
-            expected_time = tick_time + STALL_PROBE_SECONDS
+            expected_time, cpu_time = tick_time + STALL_PROBE_SECONDS, time.thread_time()
+            old_count = self.history.record_count
             await asyncio.sleep(STALL_PROBE_SECONDS)
             tick_time = time.time()
+            record_count = self.history.record_count - old_count
+            cpu_time += PAYLOAD_CPU_SECONDS + RECORD_CPU_SECONDS * record_count
+            expected_time += max(0, time.thread_time() - cpu_time)
             if tick_time > expected_time + STALL_PROBE_SECONDS:
                 self.history.append_record("stall", start=expected_time)
 

@@ -34,13 +34,26 @@ class CliRemedyTest : public CliClusterTest {
     fs::copy(data.parent_path() / "original", data);
     fs::remove_all(data.parent_path() / "original");
   }
+  // Each running host is a witness of the others. A commit does not wait for every one.
+  bool HaveWitnessesEveryFact() {
+    uint64_t own_fact_count = 0;
+    std::set<uint64_t> total_fact_counts;
+    for (const HostId host : cluster_->GetHosts()) {
+      const auto info = cluster_->GetMetrics(host);
+      if (!info) continue;
+      const nlohmann::json& node = info->at("node");
+      if (node.at("lagging_witnesses") != 0) return false;
+      own_fact_count += node.at("own_facts").get<uint64_t>();
+      total_fact_counts.insert(node.at("own_facts").get<uint64_t>() +
+                               node.at("witness_facts").get<uint64_t>());
+    }
+    return total_fact_counts == std::set{own_fact_count};
+  }
   // Stores `text` as flow 0 from host1 to `receiver`, on every witness, and returns the spec.
   std::string StoreFlow(const std::string& text, HostId receiver = 0) {
     std::string spec = OpenOn(receiver, {});
     EXPECT_THAT(StartSend(1, spec, 0, text).Wait(), Succeeds());
-    EXPECT_TRUE(WaitUntil([&] {
-      return RunOn(receiver, {"metrics", "--json"}).ParseJson()["node"]["lagging_witnesses"] == 0;
-    }));
+    EXPECT_TRUE(WaitUntil([&] { return HaveWitnessesEveryFact(); }));
     return spec;
   }
   void ExpectFlow(const std::string& spec, const std::string& text) {

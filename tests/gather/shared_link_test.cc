@@ -47,6 +47,16 @@ TEST_F(SharedLinkTest, ProbeWithoutAQueueDoesNotRestoreAnExpiredSlowdown) {
   EXPECT_EQ(GetCapacity(), link_capacity);
 }
 
+TEST_F(SharedLinkTest, LostProbesDoNotSlowThePort) {
+  for (int count = 0; count < 20; ++count) {
+    responder = 1 + count % 2;
+    FeedCopy(ProbeRole::kReference, transcript.GetHost().GetLocalTime());
+    transcript.RunFor(20ms);
+    FeedResponse(0ms);
+    ASSERT_EQ(GetCapacity(), link_capacity);
+  }
+}
+
 TEST_F(SharedLinkTest, OldLossesDoNotIncreaseTheSlowdown) {
   FeedOverload();
   for (int count = 0; count < 6; ++count)

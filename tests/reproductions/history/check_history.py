@@ -29,6 +29,7 @@ LINK_FAULTS = [
 # After a clean stop of its daemon, a client repeats its gathers.
 CLEAN_STOPS = ["terminate", "backup", "move-directory", "upgrade", "wrong-file", "full-disk"]
 NO_RELEASE_TEXT = "nothing was released"  # Any other failed release may have taken effect.
+NOTICE_TOLERANCE_SECONDS = 0.04
 
 
 class Call:
@@ -116,13 +117,16 @@ class Checker:
             for e in self.events["fault"]
         )
 
-    def has_stall(self, call, start_time, end_time):
-        return any(
-            (e["host"], e["uid"]) == (call.host, call.uid)
-            and e["start_time"] <= end_time
-            and e["time"] >= start_time
+    def is_notice_late(self, call, deadline, notice_time):
+        """Whether the notice is later than the tolerance and the job's own stalls explain."""
+        if notice_time <= deadline + NOTICE_TOLERANCE_SECONDS:
+            return False
+        stall_time = sum(
+            max(0, min(e["time"], notice_time) - max(e["start_time"], deadline))
             for e in self.events["stall"]
+            if (e["host"], e["uid"]) == (call.host, call.uid)
         )
+        return notice_time > deadline + NOTICE_TOLERANCE_SECONDS + stall_time
 
     def has_recovered(self, host, start_time, end_time):
         """Whether `coflow recover` can have started a history on `host` between the two times."""
@@ -134,12 +138,20 @@ class Checker:
             for e in self.events["remedy"]
         )
 
-    def list_disk_losses(self, start_time, end_time):
-        """Returns the simultaneous losses of several disks between the two times."""
+    def has_lost_disk(self, host, start_time, end_time):
+        return any(
+            e["host"] == host and start_time <= e["time"] <= end_time
+            for e in self.events["disk_loss"]
+        )
+
+    def list_disk_losses(self, start_time, end_time, host=None):
+        """Returns the simultaneous losses of several disks, with that of `host`, between the times."""
         return [
             e
             for e in self.events["disk_losses"]
-            if start_time <= e["time"] and e["start_time"] <= end_time
+            if start_time <= e["time"]
+            and e["start_time"] <= end_time
+            and (host is None or host in e["hosts"])
         ]
 
     def check_operator(self):
@@ -296,8 +308,7 @@ class Checker:
             u["time"] for u in updates if u["at_risk"] or u["status"] not in ("pending", "admitted")
         )
         check_rule(
-            notice_time < max(final["deadline"], call.start_time) + 0.04
-            or self.has_stall(call, final["deadline"], notice_time),
+            not self.is_notice_late(call, max(final["deadline"], call.start_time), notice_time),
             "G3 late notice",
         )
         if "parent_deadline" in call.arguments:
@@ -507,37 +518,58 @@ class CoflowChecker:
         return self.success[0] < call.end_time or not self.options["finish_late"]
 
     def has_lost_history(self, call):
-        """Whether the operator or several lost disks can have left the host of `call` in doubt."""
-        interval = self.creation.start_time, call.end_time
-        return (
-            self.checker.list_disk_losses(*interval)
-            or self.checker.has_fault(*interval, kinds=["missing-quorum"])
-            or any(
-                self.checker.has_recovered(h, *interval) for h in (call.host, self.creation.host)
-            )
+        """Whether the operator or several lost disks can have left a host of `call` in doubt."""
+        checker, interval = self.checker, (self.creation.start_time, call.end_time)
+        hosts = {call.host, self.creation.host, call.arguments.get("receiver", call.host)}
+        return any(
+            checker.list_disk_losses(*interval, host)
+            or checker.has_recovered(host, *interval)
+            or checker.has_fault(call.start_time - 8, call.end_time, host, ["missing-quorum"])
+            for host in hosts
         )
 
-    def can_lose_both_copies(self, flow_id):
+    def can_undo_release(self, release, read):
+        """Whether the host has lost its disk after `release`, and was then recovered before `read`."""
+        return any(
+            event["host"] == read.host
+            and release.start_time <= event["time"]
+            and self.checker.has_recovered(read.host, event["time"], read.end_time)
+            for event in self.checker.events["disk_loss"]
+        )
+
+    def can_lose_both_copies(self, flow_id, end_time=math.inf):
+        """Whether the receiver and a holder of the flow have lost it at once, before `end_time`."""
         checker, start_time = self.checker, self.creation.start_time
         receiver = self.final_receivers[flow_id]
-        holders = {call.host for call in self.sends if call.arguments["flow"] == flow_id}
-        # A backup that began after the success has the flow.
-        losers = {
-            event["host"]
-            for event in checker.events["disk_loss"]
-            if event["time"] > start_time and event.get("backup_time", 0) < self.success[0]
-        }
-        if (
-            receiver in holders
-            or any(checker.has_fault(start_time, math.inf, host) for host in holders)
-            or checker.has_fault(start_time, math.inf, kinds=LINK_FAULTS)
-        ):
-            holders = losers  # Any host can have taken the second copy.
-        return (
-            checker.list_disk_losses(start_time, math.inf)
-            and receiver in losers
-            and holders & losers - {receiver}
-        )
+        sends = [call for call in self.sends if call.arguments["flow"] == flow_id]
+        senders = {call.host for call in sends}
+        for losses in checker.list_disk_losses(start_time, end_time, receiver):
+            loss_time = losses["start_time"]
+            backup_times = {
+                event["host"]: event.get("backup_time", 0)
+                for event in checker.events["disk_loss"]
+                if loss_time <= event["time"] <= losses["time"]
+            }
+            # Unless it has lost the flow before, a backup that began after the success has it.
+            if backup_times[receiver] > self.success[0] and not checker.has_lost_disk(
+                receiver, start_time, loss_time
+            ):
+                continue
+            # A host's list can lack a copy that was arriving.
+            is_settled = self.success[0] < loss_time and not checker.has_fault(
+                loss_time - 0.5, loss_time + 2, kinds=LINK_FAULTS
+            )
+            for host, coflow_ids in zip(losses["hosts"], losses["copies"]):
+                is_listed = coflow_ids is None or not is_settled or self.id in coflow_ids
+                has_moved_copy = (
+                    receiver in senders
+                    or any(checker.has_fault(start_time - 8, loss_time, h) for h in senders)
+                    or checker.has_fault(start_time - 8, losses["time"], kinds=LINK_FAULTS)
+                )
+                is_sender_loss = host in senders and backup_times[host] < self.success[0]
+                if host != receiver and is_listed and (is_sender_loss or has_moved_copy):
+                    return True
+        return False
 
     def check_final_reads(self):
         """Each acknowledged flow that no job has released is read, or else exported as an orphan."""
@@ -546,10 +578,11 @@ class CoflowChecker:
             or self.options["recomputable"]
             or self.options["retention"] not in (0, 3600)
             or self.has_uncertain_move
-            or self.has_removed_host
+            or self.creation.host in self.checker.removal_times
         ):
             return
-        counts, digests = self.checker.counts, collections.defaultdict(set)
+        counts, orphans = self.checker.counts, self.checker.orphans
+        digests = collections.defaultdict(set)
         for call in self.sends:
             if call.error != "ConflictError":
                 digests[call.arguments["flow"]].add(call.digest)
@@ -569,20 +602,21 @@ class CoflowChecker:
             ]
             if results and results[0]["status"]:
                 counts["final flows read"] += 1
+            elif self.can_lose_both_copies(flow_id) and not results:
+                is_orphan = any((self.id, flow_id, d) in orphans for d in digests[flow_id])
+                counts[
+                    f"final flows {'exported as orphans' if is_orphan else 'lost with both disks'}"
+                ] += 1
             elif not self.has_lost_history(reads[0]):
                 self.report("B4 the final read lacks a flow", self.success[4], *reads[:2])
             elif results:
                 counts["final flows read without a status"] += 1
-            elif any((self.id, flow_id, d) in self.checker.orphans for d in digests[flow_id]):
-                counts["final flows exported as orphans"] += 1
-                if not self.checker.list_disk_losses(self.creation.start_time, math.inf):
-                    self.report(
-                        "lead only an orphan is left of a flow", self.success[4], *reads[:2]
-                    )
-            elif self.can_lose_both_copies(flow_id):
-                counts["final flows lost with both disks"] += 1
-            else:
+            elif not any((self.id, flow_id, d) in orphans for d in digests[flow_id]):
                 self.report("B4 a daemon has erased the last copy", self.success[4], *reads[:2])
+            elif self.checker.list_disk_losses(self.creation.start_time, math.inf, host):
+                counts["final flows exported as orphans"] += 1
+            else:  # The receiver's own disk, or its witnesses, have kept the manifest.
+                self.report("B4 only an orphan is left of a flow", self.success[4], *reads[:2])
 
     def check_statuses(self):
         first = {}
@@ -647,10 +681,9 @@ class CoflowChecker:
         )
         if (
             is_early_watch
-            and notice_time > self.deadline + 0.04
             and call.error != "JobKilled"
             and "client was destroyed" not in call.message
-            and not self.checker.has_stall(call, self.deadline, notice_time)
+            and self.checker.is_notice_late(call, self.deadline, notice_time)
         ):
             self.report("S12 late notice", call)
         if any(u["deadline"] and u["deadline"] > self.deadline + 0.001 for u in call.updates):
@@ -708,7 +741,7 @@ class CoflowChecker:
         releases = [c for c in self.list_calls(*RELEASES) if c.host == call.host]
         own_flows = {key for key, host in self.final_receivers.items() if host == call.host}
         expected = set(selection or own_flows)
-        possibly_released, released = set(), set()
+        possibly_released, released, irrevocably_released = set(), set(), set()
         for release in releases:
             flow_ids = set(release.get_argument("flow_ids") or self.receivers)
             if release.start_time < call.end_time and NO_RELEASE_TEXT not in release.message:
@@ -718,6 +751,8 @@ class CoflowChecker:
             )
             if release.has_succeeded and release.end_time < call.start_time and is_confirmed:
                 released |= flow_ids
+                if not self.can_undo_release(release, call):
+                    irrevocably_released |= flow_ids
         retention = self.options["retention"]
         if not self.success and not retention:
             retention = max(checker.missed_retention, self.options["timeout"])
@@ -737,10 +772,7 @@ class CoflowChecker:
                 or len(missing) < len(call.result["missing"])
             ):
                 self.report("A2 flows are unsorted or duplicated", call)
-            is_quarantined = not call.result["status"] and checker.has_recovered(
-                call.host, self.creation.start_time, call.end_time
-            )
-            if released & set(flow_ids) and not is_quarantined:
+            if (released if call.result["status"] else irrevocably_released) & set(flow_ids):
                 self.report("S9 released flow is readable", *releases, call)
             if call.start_time > self.move_times.get(call.host, math.inf) and (
                 call.result["status"] or flow_ids
@@ -790,21 +822,26 @@ class CoflowChecker:
                     else "S19 not_found without a release",
                     call,
                 )
-        elif self.success and not self.options["recomputable"] and not self.has_lost_history(call):
+        elif self.success and not self.options["recomputable"]:
             if call.error == "DataLossError":
-                self.report(
-                    "lead data_loss after an unconfirmed release"
-                    if expected & possibly_released - released
-                    else "S8 data_loss for released flows"
-                    if expected <= released
-                    else "B4 data_loss",
-                    *releases,
-                    call,
-                )
+                if not any(
+                    self.can_lose_both_copies(flow_id, call.end_time)
+                    for flow_id in expected & own_flows - irrevocably_released
+                ):
+                    self.report(
+                        "lead data_loss after an unconfirmed release"
+                        if expected & possibly_released - released
+                        else "S8 data_loss for released flows"
+                        if expected <= released
+                        else "B4 data_loss",
+                        *releases,
+                        call,
+                    )
             elif (
                 not own_flows <= possibly_released
                 and not checker.has_fault(call.start_time - 8, call.end_time)
                 and self.has_succeeded_before(call)
+                and not self.has_lost_history(call)
             ):
                 is_lead_lost = any(
                     e["host"] == self.creation.host and not e["was_drained"]
@@ -980,7 +1017,22 @@ def run_self_test(directory):
             for other in baseline.coflows[call.get_argument("coflow")]
         )
 
+    def is_read_after_release(call):
+        return (call.operation, call.error) == ("read", "NotFoundError") and any(
+            (other.operation, other.host) == ("release", call.host)
+            and other.has_succeeded
+            and other.end_time < call.start_time
+            and not other.get_argument("flow_ids")
+            for other in baseline.coflows[call.get_argument("coflow")]
+        )
+
+    def return_first_flow(event):
+        creation = baseline.coflows[baseline.calls[event["call"]].get_argument("coflow")][0]
+        flows = [[creation.arguments["flows"][0][0], "0:0"]]
+        event.update(error=None, result={"status": None, "missing": [], "flows": flows})
+
     corruptions = [
+        ("S9", is_read_after_release, return_first_flow),
         ("B2", is_complete_read, lambda e: e["result"]["flows"][0].__setitem__(1, "0:bad")),
         ("B1 ", is_complete_read, lambda e: e["result"]["flows"].pop()),
         ("B4 data_loss", is_complete_read, lambda e: e.update(error="DataLossError")),
@@ -1010,7 +1062,8 @@ def run_self_test(directory):
     ]
     is_detected = []
     for prefix, is_target, corrupt_event in corruptions:
-        call_ids = set([call.id for call in baseline.calls.values() if is_target(call)][:20])
+        target_ids = [call.id for call in baseline.calls.values() if is_target(call)]
+        call_ids = set(target_ids[:: 1 + len(target_ids) // 100])
         corrupted = list(events)
         for index, event in enumerate(events):
             if event["event"] == "end" and event["call"] in call_ids:

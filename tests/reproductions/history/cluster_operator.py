@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import random
 import shutil
@@ -68,7 +69,7 @@ class Operator:
 
         Returns the gauges and states of the hosts that are not repaired after `timeout` seconds.
         """
-        start_time, request_times = time.monotonic(), {}
+        start_time, request_times, stalled_hosts = time.monotonic(), {}, set()
         end_time = start_time + timeout
         while True:
             nonzero = await self.cluster.wait_for_repair(1)
@@ -80,6 +81,7 @@ class Operator:
                     request_times.pop(host, None)
                     continue
                 nonzero.setdefault(host, state)
+                stalled_hosts.add(host)
                 request_time = request_times.setdefault(host, time.monotonic())
                 if time.monotonic() > request_time + REMEDY_DELAY_SECONDS:
                     remedies.append(self.run_remedy(host, REMEDIES[state], state=state))
@@ -90,9 +92,10 @@ class Operator:
             await asyncio.sleep(1)
             if remedies:
                 end_time += REMEDY_DELAY_SECONDS / 2
-                self.cluster.record_event(
-                    "fault", kind="missing-quorum", host=None, start_time=start_time
-                )
+                for host in stalled_hosts:
+                    self.cluster.record_event(
+                        "fault", kind="missing-quorum", host=host, start_time=start_time
+                    )
 
     async def save_backup(self, host: int, kind: str) -> Path:
         """Copies the data directory of a node that is "running", "paused" or "stopped"."""
@@ -139,9 +142,19 @@ class Operator:
             return cluster.replace_disk(host)
         cluster.record_event("crash", process="daemon", host=host, exit_status=daemon.returncode)
 
+    async def list_copies(self, host: int) -> list[int] | None:
+        """Returns the ids of the coflows of which `host` holds copies, or None if it does not say."""
+        exit_status, output = await self.cluster.run_command(
+            "top", "--all", "--json", host=host, timeout=2
+        )
+        if exit_status != 0:
+            return None
+        return [int(c["id"]) for c in json.loads(output)["coflows"] if c["outbound_flow_count"]]
+
     async def replace_disks(self, rng: random.Random, hosts: list[int], backups: list[int]) -> None:
         """Restores the directories of `backups`, and empties those of the other `hosts`."""
         cluster, start_time = self.cluster, time.monotonic()
+        copies = await asyncio.gather(*map(self.list_copies, hosts))
         with contextlib.ExitStack() as stack:
             for host in hosts:
                 stack.enter_context(self.load.record_fault("many-disks", host))
@@ -155,7 +168,7 @@ class Operator:
                 await asyncio.sleep(rng.choice([0, 0, 0.1, 1]) * min(1, 8 / len(hosts)))
                 await cluster.start_node(host)
             await cluster.wait_for_zero_gauges([], 20)
-        cluster.record_event("disk_losses", hosts=hosts, start_time=start_time)
+        cluster.record_event("disk_losses", hosts=hosts, copies=copies, start_time=start_time)
 
     async def run_disaster(self, rng: random.Random, kind: str) -> None:
         cluster, load = self.cluster, self.load
