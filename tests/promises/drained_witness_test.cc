@@ -77,7 +77,11 @@ TEST_F(DrainedWitnessTest, UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery) {
   GetHost(1).Kill();
   cluster->RunFor(15s);
   GetHost(2).SetDraining(false);
-  EXPECT_NE(GetError(LaunchCoflow().sends[0]), std::nullopt);
+  sender = 2;
+  const Coflow failed = LaunchCoflow();
+  ASSERT_EQ(GetError(failed.sends[0]), ErrorCode::kOutcomeUnknown);
+  EXPECT_THAT(failed.sends[0]->GetLast<Error>()->message, testing::HasSubstr("coflow doctor"));
+  ExpectUnavailableRead(failed, "coflow recover");
   EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
   ASSERT_FALSE(RecoverHistory(0));
   cluster->SetMembers({1}, false);
