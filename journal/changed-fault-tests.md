@@ -28,16 +28,12 @@ The reviewer's own changes, below, have had no second review.
 | Rightly an error, with the remedy and the bytes checked | The scripts of K1, K2, K4, K19, K763, K764, K777, K903, K920, K946 and K988. The other ported tests of `tests/promises`, `RetentionTest` and `ReleasedDataDirectoryTest` |
 | Deleted with what they test | Six scripts and 11 `ConversionTest`s of the rollback; five scripts, six `AccessListRenewalTest`s and `ProcessSnapshotTest` of old libraries; two tests and three scripts' start from 0.5.0 beside this release; the other tests of merging and provisional histories; `BurstLimitTest` |
 
-These are weaker, because the product now promises less or costs more:
+These are weaker, because the product now promises less or costs more. No change of the test can restore them: the first needs a set of one directory, and the second an idle owner that replaces no voter.
 
 | Test | Change |
 |---|---|
 | `operations/drained_cluster_depends_on_one_host`, `OnlyFinishedDrainsShrinkTheWitnessSets`, `AllHostsButTwoCanDrain...` | After a drain of every host, one absent host makes the others need `recover`. The last two cannot drain |
-| `FlowsOutliveSixWitnessesThatAreLostInTurn`, `IdleHostCompletesCoflowsAfterAllItsVotersHaveDied` | An empty disk waits until the dead hosts leave the cluster file |
-| `LeadWithTwoReplacedWitnessesDoesNotMissARunningCoflow` | The coflow ends in `outcome_unknown`, and no longer completes |
 | `ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats` | Eight idle hosts may send 1,152 datagrams in 70 s instead of 338, because each has heartbeats |
-| `FailoverTest.FailoversOfNestedTiersAddUp`, which is newer than 0.6.0 | Its limit of 5 leaf calls now holds only from the second gather on, and the first makes 7. That came with the fix that lets valid queries fail over |
-| `SharedLinkTest` | It needs two responders. `OldLossesDoNotIncreaseTheSlowdown` cannot fail by a lost probe, since those no longer count |
 
 ## The checkers' exemptions
 
@@ -59,3 +55,27 @@ The first two belong to new faults. The third is looser, but the storage must st
 The design promised that the bytes survive even an undeclared rollback with a second disk fault. [As built](erasure-evidence.md), a holder erases them if it never learned of the success, or crashed within 10 s of it.
 That needs a third fault. The first condition looks exactly like a crash during a coflow, so closing it would leave orphans after ordinary restarts. The second would cost a sync before each acknowledgement.
 The review accepts both. The fault model omitted the crash, and now says that the flow can be lost.
+
+## The second review
+
+This model-run review read the changes from fec9d4ca to 89e1ce77. Its author wrote the [read barrier](read-lease.md), whose test changes nobody else has reviewed.
+
+| Test or rule | Verdict |
+|---|---|
+| `FlowsOutliveSixWitnessesThatAreLostInTurn`, `IdleHostCompletesCoflowsAfterAllItsVotersHaveDied`, `LeadWithTwoReplacedWitnessesDoesNotMissARunningCoflow` | As strict as in 0.6.0 again, through the [registrars](registrars.md) |
+| `NestedFailoverTest`, formerly `FailoversOfNestedTiersAddUp` | The limit of 5 leaf calls holds for the first gather again, and for up to four tiers |
+| `SharedLinkTest` | `LostProbesDoNotSlowThePort` now asserts what the older test could not fail by |
+| `superseded_history_undoes_release`, `ReusedIdTest`, `CampaignVariantTest`, the simulator's snapshot for each read, and its rule for a wrong `removed_host_ids` | Stricter |
+| `HolderThatIsHeardFirstKeepsItsCopy`, `CliRemedyTest::StoreFlow` | Restored: filters of 5, 30 and 60 s, and a wait for every fact on every witness |
+| `UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery` | It sent from a host that it had killed, so it could not fail. It now checks the error and the remedy |
+| `PowerLossDuringTheRecoveryUndoesNoRelease` | Its power losses came 2 s before `recover` changed anything. They now fall into the recovery |
+| `FirstCopiesOfLocalFlowsDoNotDelayARepair`, `AnotherHostTakesTheCopyIfADiskFillsDuringTheTransfer` | **Weaker than 0.6.0.** A disk loss soon after another host's needs `recover`. They check that error and its remedy |
+| `UnreadableFactIsFetchedAgain`, `FlowIsNotLostWhileItsHolderRunsWithoutItsDataDirectory` | **Weaker.** They have 6 hosts instead of 5, and 8 instead of 6, for the same reason. No test has the old sizes |
+| `BulkCoflowWithoutWitnessesIsUnavailableUntilTheyReturn`, formerly `BulkCoflowEndsAlthoughItsWitnessesNeverReturn` | The miss that it expected can be a wrong answer. It now checks the error, and the miss and the empty tables once a witness returns |
+| `isolated_replaced_daemon_returns_released_flow` | Its control expected the flow during the partition. It now checks the error and its remedy, and the flow after the heal |
+
+**The simulator's exemption for erasure** (377b04a2) only renames a violation, which is then exempt only after an undeclared rollback with a second disk fault. So it stays within the fault model's exception.
+It was wider than [its argument](erasure-evidence.md#the-limit-of-the-evidence) in two ways: it covered any disk that had ever been rolled back, and any `finish_late` coflow that had missed before its success.
+The first two pairs of runs in that argument are indistinguishable only if no reachable host knows of the success, which the checker does not verify.
+
+**The erasure of a missed coflow's copies on the word of its original lead** satisfies rule 5. That lead cannot have lost a success of its own, and since the fix of K1010 it announces no miss that a replacement can have contradicted.

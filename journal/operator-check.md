@@ -68,3 +68,38 @@ ended in two histories and orphans; `recover` on full disks, and with 20,000 flo
 - The operator did not know the remedy for a backup of a running daemon that lacks a log segment, so seeds 910315 and 910502 never ended. Both pass now that it empties that directory.
 - The last `Release` was not repeated when a concurrent `Read` made it fail, so a coflow remained.
 - A daemon that is stopped on a full disk exits with 1 after 30 s, as documented. That counted as a crash.
+
+## The second check
+
+A second tester tightened the checker, and ran it on fresh seeds.
+
+| Rule | It excused | It now needs |
+|---|---|---|
+| `S9`, a released flow | Any read without a status after a `recover` | A loss of that host's disk between the release and the `recover` |
+| `B4`, `data_loss` | Any `recover`, or lost disks anywhere | The receiver and a holder in one loss of disks, before the read |
+| The holder | Any host that ever lost a disk | A sender, or after a fault a host that listed a copy of the coflow just before the loss |
+| A flow that is only an orphan | Always | The loss of the receiver's disk together with others |
+| Other errors | Lost disks or a missing quorum anywhere | The same on the caller, the lead or the receiver |
+| The final reads | A coflow of any removed host | A removed lead or receiver |
+| A late notice | Any overlap with a stall | A stall that is as long. CPU time beyond the job's own work is no stall, in `lab/audit` too |
+
+In one history of 12 hosts with lost disks (seed 1120002), the self-test's reads of released flows gave 88 findings of 90 instead of 25, and its false `data_loss` errors 68 of 97 instead of 45.
+A first version allowed the job only 100 ms of CPU time in a stall, and wrongly reported its own backlog of calls in seed 1120000.
+
+These runs were on a9815008 with the fixes of K1120 and K1121, for 60 s of faults each: every mix on 2 and 3 hosts from seed 1121000, and six mixes on 32 hosts from seed 1122000.
+They shared 20 CPUs with other work, at a load average of 80 to 130, and the jobs that were examined were stalled for most of each second.
+
+| Faults | Coflows that succeeded | Reads | Gathers | Final flows read | Without a status | Orphans | Lost with both disks |
+|---|---|---|---|---|---|---|---|
+| 239 | 7,018 | 111,189 | 18,347 | 8,409 | 401 | 2 | 139 |
+
+No run delivered a wrong byte or a conflicting status, undid a release, reported a false `data_loss` or erased a last copy. The five runs of `restarts` and `power` left no orphan. **15 of the 24 runs passed.**
+
+| Seeds | Report | Diagnosis |
+|---|---|---|
+| 1121002, 1121004, 1121006, 1121013, 1121015 | `S15`, and one `B4`: `outcome_unknown` after a success, with `finish_late` | In three of the five coflows that were traced, the call began before the success was seen, and its job was stalled, so the error probably preceded the success. In two, a restarted host took over 5 s to answer. The repeated calls got their answers |
+| 1121004, 1121005, 1121011 | `G3`: four late notices | The two that were read were 73 and 191 ms late, by the new rule for stalls. Not diagnosed |
+| 1121016 | `S4` | Three recoveries took 24 to 35 s, and ended up to 2 s before the limit. The cluster then repaired itself |
+| 1122000 | `S4`: in an upgrade from 0.6.0, a host had 11 unrepaired flows for over 60 s after it was upgraded and restarted twice | **Not diagnosed.** The run ended its upgrades there, after 15 faults of that kind. Every final read succeeded, and the gauge was 0 after the releases |
+
+The split of seed 910621 did not recur, and its logs no longer exist.
