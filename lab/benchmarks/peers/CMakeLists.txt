@@ -8,11 +8,8 @@ target_link_libraries(peer_tcp_replay PRIVATE peer_support coflow_harness)
 
 add_executable(peer_fan_in fan_in_main.cc coflow_fan_in.cc gather_fan_in.cc udp_fan_in.cc)
 target_link_libraries(peer_fan_in PRIVATE peer_support coflow_runtime)
-
-add_executable(peer_query_load query_load_main.cc)
-target_link_libraries(peer_query_load PRIVATE peer_support coflow_runtime)
-# These two embed a node, so they are linked as libcoflow is.
-set_target_properties(peer_fan_in peer_query_load PROPERTIES COFLOW_USES_LTO ON)
+# It embeds a node, so it is linked as libcoflow is.
+set_target_properties(peer_fan_in PROPERTIES COFLOW_USES_LTO ON)
 
 add_executable(peer_bulk bulk_main.cc)
 target_link_libraries(peer_bulk PRIVATE peer_support coflow_client OpenSSL::SSL)
