@@ -168,7 +168,9 @@ void AcknowledgementChecker::ReleaseCoflow(size_t index) {
 
 void AcknowledgementChecker::AuditCoflows() {
   for (Coflow& coflow : coflows_) {
-    if (!coflow.is_complete || coflow.is_forgotten) continue;
+    if (!coflow.is_complete || coflow.is_forgotten ||
+        !cluster_.GetHost(coflow.receiver).IsRunning())
+      continue;
     SubmitRead(coflow, {.is_audit = true});
   }
   if (!cluster_.RunUntil([&] { return pending_audit_count_ == 0; }))

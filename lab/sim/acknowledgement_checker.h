@@ -21,7 +21,7 @@ class AcknowledgementChecker {
                    uint64_t flow_bytes);
   void ReadCoflow(size_t index) { SubmitRead(coflows_[index], {}); }
   void ReleaseCoflow(size_t index);
-  // For a healthy cluster: every acknowledged coflow must be readable, or else released.
+  // Every acknowledged coflow whose receiver runs must be readable, or else released.
   void AuditCoflows();
   // From now on, several disks may fail at once.
   void AllowDestroyedFlows() { may_destroy_flows_ = true; }

@@ -8,7 +8,9 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/domain_layout.h"
 #include "sim/durability_run.h"
+#include "sim/failure_domain_run.h"
 #include "sim/frame_format.h"
 #include "sim/membership_operator.h"
 #include "sim/recovery_operator.h"
@@ -133,7 +135,9 @@ class SeedRun final : private EventSink {
     const auto find_failure_cause = [this](const FailedRead& read, FlowId flow_id,
                                            std::optional<uint64_t> checksum) {
       const TraceCoflow& coflow = checked_trace_.coflows[read.coflow];
-      if (coflow.is_recomputable) return ReadFailureCause::kNone;
+      // Nothing excuses a failed read if only one rack loses its disks at a time.
+      if (coflow.is_recomputable || scenario_.fault_mix == FaultMix::kRackLoss)
+        return ReadFailureCause::kNone;
       return disks_.FindCause(
           {.key = keys_.at(read.coflow),
            .lead = coflow.lead,
@@ -216,6 +220,7 @@ class SeedRun final : private EventSink {
         options.host_count, options.fabric.link_mbps, options.fabric.rtt / 1us,
         options.disk.sync_latency / 1us, scenario_.replay_share, options.node.memory_quota_bytes,
         options.node.max_coflow_count, options.max_clock_skew, scenario_.repair_time / 1ms));
+    if (!options.labels.empty()) Log(FormatLabels(options.labels));
     for (const Fault& fault : scenario_.faults) {
       if (fault.kind != FaultKind::kOldDisk) continue;
       Log(fmt::format("at {:.3f} ms: host {} returns to {:.3f} ms by {}",
@@ -391,8 +396,9 @@ SeedReport RunScenario(Scenario scenario, std::ostream* log) {
 }
 
 SeedReport RunSeed(uint64_t seed, FaultMix fault_mix, std::ostream* log) {
-  return fault_mix == FaultMix::kDurability ? RunDurabilitySeed(seed, log)
-                                            : RunScenario(GenerateScenario(seed, fault_mix), log);
+  if (fault_mix == FaultMix::kDurability) return RunDurabilitySeed(seed, log);
+  if (fault_mix == FaultMix::kFailureDomains) return RunFailureDomainSeed(seed, log);
+  return RunScenario(GenerateScenario(seed, fault_mix), log);
 }
 
 void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,

@@ -70,6 +70,12 @@ void SimulatedCluster::SetLabels(const std::vector<HostLabels>& labels) {
   SetMembership(std::move(membership));
 }
 
+void SimulatedCluster::SetLabelsAt(HostId host, const std::vector<HostLabels>& labels) {
+  auto membership = std::make_shared<Membership>(*options_.node.membership);
+  membership->domains = FailureDomains(labels);
+  GetHost(host).SetMembership(std::move(membership));
+}
+
 void SimulatedCluster::SetConfiguredMbps(HostId host, double link_mbps) {
   Membership membership = *options_.node.membership;
   membership.link_mbps.at(host) = link_mbps;

@@ -43,6 +43,8 @@ class SimulatedCluster {
   void SetMembers(const std::vector<HostId>& hosts, bool is_member);
   // Changes the racks and zones in every cluster file. `labels` is indexed by HostId.
   void SetLabels(const std::vector<HostLabels>& labels);
+  // The same, only in the file of `host`, until the next change of the common file.
+  void SetLabelsAt(HostId host, const std::vector<HostLabels>& labels);
   // Changes the link_mbps of `host` in every node's membership, and not in the fabric.
   void SetConfiguredMbps(HostId host, double link_mbps);
   // Deletes the entries of `hosts` from every cluster file, without declaring them removed.

@@ -2,11 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
-
-#include "sim/acknowledgement_checker.h"
-#include "sim/frame_format.h"
-#include "sim/recovery_operator.h"
+#include "sim/audited_run.h"
 #include "wire/frame_codec.h"
 
 namespace coflow {
@@ -15,26 +11,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kDurabilityRoundCount = 3;
-constexpr Duration kGaugeTimeout = 180s;
 
-class DurabilityRun {
+class DurabilityRun final : private AuditedRun {
  public:
-  DurabilityRun(uint64_t seed, std::ostream* log)
-      : report_{.seed = seed},
-        log_(log),
-        sampler_(HashValues(seed, 12)),
-        variant_sampler_(HashValues(seed, 14)),
-        cluster_(DrawClusterOptions()),
-        checker_(cluster_, disks_, report_.violations,
-                 [this](std::string_view text) { Log(text); }),
-        operator_(cluster_, disks_,
-                  {.is_early = variant_sampler_.DrawIndex(4) == 0,
-                   .is_healthy_since = [this](Time time) { return heal_time_ <= time; },
-                   .log = [this](std::string_view text) { Log(text); }}),
-        members_(cluster_.GetOptions().host_count) {
-    std::iota(members_.begin(), members_.end(), 0);
-    target_ = DrawMember();
-    cluster_.GetFabric().SetFilter(std::bind_front(&DurabilityRun::FilterDatagram, this));
+  DurabilityRun(const SimulatedClusterOptions& options, const Sampler& sampler,
+                Sampler variant_sampler, std::ostream* log)
+      : AuditedRun(options, sampler, /*has_early_operator=*/variant_sampler.DrawIndex(4) == 0, log),
+        variant_sampler_(variant_sampler),
+        target_(DrawMember()) {
     Log(fmt::format("{} hosts; most coflows go to host {}", members_.size(), target_));
   }
 
@@ -50,19 +34,10 @@ class DurabilityRun {
       RunRound(/*loss_count=*/2 + variant_sampler_.DrawIndex(3));
     }
     if (IsValid() && members_.size() == 2) CheckLastDrain();
-    report_.exempt_read_failure_count = checker_.GetExpectedErrorCount();
-    report_.remedy_count = operator_.GetRemedyCount();
-    report_.orphan_count = cluster_.SumMetrics().orphaned_flows;
-    report_.coflow_count = checker_.GetCoflowCount();
-    for (size_t index = 0; index < report_.coflow_count; ++index)
-      report_.complete_count += checker_.IsComplete(index) ? 1 : 0;
-    return report_;
+    return FinishReport();
   }
 
  private:
-  [[nodiscard]] bool IsValid() const { return report_.violations.counts.empty(); }
-  bool DrawChance(double probability) { return sampler_.DrawUniform() < probability; }
-  HostId DrawMember() { return members_[sampler_.DrawIndex(members_.size())]; }
   HostId DrawTarget(double probability) { return DrawChance(probability) ? target_ : DrawMember(); }
 
   // The target, one of its witnesses, or any member.
@@ -76,30 +51,6 @@ class DurabilityRun {
     std::set<HostId> hosts{DrawVictim()};
     while (DrawChance(0.4)) hosts.insert(DrawVictim());
     return {hosts.begin(), hosts.end()};
-  }
-
-  // The longer delays outlast a takeover by a deputy, and host_loss_timeout.
-  Duration DrawDelay() {
-    const uint64_t range = sampler_.DrawIndex(3);
-    return ToDuration(range == 0   ? sampler_.DrawLogUniform(1e-3, 3)
-                      : range == 1 ? sampler_.DrawUniform(3, 20)
-                                   : sampler_.DrawUniform(30, 45));
-  }
-
-  SimulatedClusterOptions DrawClusterOptions() {
-    SimulatedClusterOptions options{.host_count = 2 + sampler_.DrawIndex(6)};
-    options.seed = report_.seed;
-    options.disk.sync_latency = ToDuration(sampler_.DrawLogUniform(1e-4, 1e-2));
-    options.store.max_segment_bytes = 1 << 20;
-    options.on_warning = [this](Time /*time*/, HostId host, std::string_view message) {
-      if (log_ != nullptr) *log_ << fmt::format("{:13}host {} warning: {}\n", "", host, message);
-    };
-    return options;
-  }
-
-  void Log(std::string_view text) {
-    if (log_ == nullptr) return;
-    *log_ << fmt::format("{:10.3f} s {}\n", ToSeconds(cluster_.GetTime().time_since_epoch()), text);
   }
 
   void RunRound(size_t loss_count) {
@@ -160,7 +111,7 @@ class DurabilityRun {
     slow_scan_hosts_.clear();
   }
 
-  bool FilterDatagram(const SimulatedDatagram& datagram) {
+  [[nodiscard]] bool IsDropped(const SimulatedDatagram& datagram) const override {
     bool is_dropped =
         isolated_hosts_.contains(datagram.source) || isolated_hosts_.contains(datagram.destination);
     if (slow_scan_hosts_.contains(datagram.source)) {
@@ -168,46 +119,16 @@ class DurabilityRun {
         is_dropped |= std::is_same_v<Message, WitnessPageFrame>;
       });
     }
-    if (log_ != nullptr && !is_dropped) {
-      for (const std::string& frame : FormatFrames(datagram.GetPlaintext()))
-        Log(fmt::format("{} > {} {}", datagram.source, datagram.destination, frame));
-    }
-    return !is_dropped;
-  }
-
-  void FinishRound() {
-    HealFaults();
-    WaitForGauges();
-    checker_.AuditCoflows();
-    if (IsValid()) CheckProgress();
+    return is_dropped;
   }
 
   void SubmitRequests() {
-    for (uint64_t count = 1 + sampler_.DrawIndex(2); count > 0; --count) {
-      const HostId receiver = DrawTarget(0.7);
-      std::vector<ExpectedFlow> flows;
-      for (FlowId id = 0; id == 0 || (id < 4 && DrawChance(0.3)); ++id)
-        flows.push_back({id, receiver, DrawMember()});
-      const HostId lead = DrawChance(0.7) ? receiver : DrawMember();
-      const Duration timeout = DrawChance(0.7) ? 900ms : 5s;
-      checker_.StoreCoflow(lead, std::move(flows), timeout, DrawChance(0.9) ? 2000 : 300'000);
-    }
-    const size_t count = checker_.GetCoflowCount();
-    if (count > 0 && DrawChance(0.5)) checker_.ReleaseCoflow(sampler_.DrawIndex(count));
-    if (count > 0 && DrawChance(0.5)) checker_.ReadCoflow(sampler_.DrawIndex(count));
-  }
-
-  void TakeBackup(HostId host) {
-    backups_[host] = cluster_.GetHost(host).GetFileSystem().TakeSnapshot();
+    AuditedRun::SubmitRequests([this] { return DrawTarget(0.7); });
   }
 
   void StartHost(HostId id) {
-    Log(fmt::format("host {} starts or continues", id));
-    SimulatedHost& host = cluster_.GetHost(id);
-    if (failed_disks_.erase(id) > 0) host.Kill();
-    host.Resume();
-    if (const Result<> started = host.Start(); !started)
-      report_.violations.Add("progress", fmt::format("host {}: {}", id, started.error().message));
+    if (failed_disks_.erase(id) > 0) cluster_.GetHost(id).Kill();
+    AuditedRun::StartHost(id);
   }
 
   // An undeclared rollback together with a second disk fault would be beyond the fault model.
@@ -223,13 +144,9 @@ class DurabilityRun {
   }
 
   void LoseDisk(HostId id, bool may_be_undeclared) {
-    SimulatedHost& host = cluster_.GetHost(id);
     const bool is_empty = DrawChance(0.6);
     const RestoreKind kind = DrawRestoreKind(variant_sampler_, may_be_undeclared);
-    Log(fmt::format("host {} stops, and its disk is {}", id,
-                    is_empty ? "emptied" : fmt::format("restored by {}", GetName(kind))));
-    host.Kill();
-    is_empty ? host.WipeDisk() : host.RestoreDisk(backups_.at(id), kind);
+    ReplaceDisk(id, is_empty ? std::nullopt : std::optional(kind));
     if (DrawChance(0.5)) StartHost(id);
   }
 
@@ -278,8 +195,6 @@ class DurabilityRun {
     }
   }
 
-  [[nodiscard]] bool IsMember(HostId id) const { return std::ranges::count(members_, id) > 0; }
-
   // A drain that has ended permits the removal, whatever the other faults are.
   void DrainHost(HostId id) {
     SimulatedHost& host = cluster_.GetHost(id);
@@ -315,7 +230,7 @@ class DurabilityRun {
           fmt::format("the drain of host {}, one of the last two, has not failed", id));
   }
 
-  void HealFaults() {
+  void FinishRound() {
     Log("all faults heal");
     cluster_.GetFabric().HealPartitions();
     for (const HostId id : members_) {
@@ -324,59 +239,11 @@ class DurabilityRun {
       StartHost(id);
       cluster_.GetHost(id).SetDraining(false);
     }
-    heal_time_ = cluster_.GetTime();
+    AuditRound();
   }
 
-  // As docs/operations.md tells an operator to, before the next disk may be lost.
-  void WaitForGauges() {
-    std::string text;
-    for (const Time limit = cluster_.GetTime() + kGaugeTimeout; cluster_.GetTime() < limit;) {
-      cluster_.RunFor(1s);
-      for (const HostId id : members_) cluster_.GetHost(id).ConfirmPeers();
-      cluster_.RunFor(100ms);
-      text.clear();
-      for (const HostId id : members_) {
-        const NodeMetrics metrics = cluster_.GetHost(id).GetMetrics();
-        if (metrics.catching_up + metrics.lagging_witnesses + metrics.unrepaired_flows +
-                metrics.needs_recovery ==
-            0)
-          continue;
-        text += fmt::format(
-            " host {} has catching_up {}, lagging_witnesses {}, unrepaired_flows {}, "
-            "needs_recovery {};",
-            id, metrics.catching_up, metrics.lagging_witnesses, metrics.unrepaired_flows,
-            metrics.needs_recovery);
-      }
-      if (text.empty()) return Log("the gauges are 0");
-    }
-    report_.violations.Add("progress",
-                           fmt::format("{} s after the heal:{}", kGaugeTimeout / 1s, text));
-  }
-
-  void CheckProgress() {
-    const size_t first_index = checker_.GetCoflowCount();
-    for (const HostId id : members_) checker_.StoreCoflow(id, {{0, id, DrawMember()}}, 10s, 2000);
-    cluster_.RunFor(10s);
-    for (size_t index = first_index; index < checker_.GetCoflowCount(); ++index) {
-      if (checker_.IsComplete(index)) continue;
-      report_.violations.Add(
-          "progress",
-          fmt::format("coflow {} started on a healthy cluster and did not complete", index));
-    }
-  }
-
-  SeedReport report_;
-  std::ostream* log_;
-  Sampler sampler_;
   Sampler variant_sampler_;  // Chooses how a step is carried out.
-  SimulatedCluster cluster_;
-  DiskHistory disks_{cluster_, [this](std::string_view text) { Log(text); }};
-  AcknowledgementChecker checker_;
-  RecoveryOperator operator_;
-  Time heal_time_ = kNever;  // kNever during faults.
-  std::vector<HostId> members_;
-  HostId target_ = 0;
-  std::map<HostId, MemoryFileSystem::Snapshot> backups_;
+  HostId target_;
   std::set<HostId> failed_disks_;
   std::set<HostId> isolated_hosts_;
   std::set<HostId> slow_scan_hosts_;
@@ -385,7 +252,10 @@ class DurabilityRun {
 }  // namespace
 
 SeedReport RunDurabilitySeed(uint64_t seed, std::ostream* log) {
-  return std::make_unique<DurabilityRun>(seed, log)->Run();
+  Sampler sampler(HashValues(seed, 12));
+  const SimulatedClusterOptions options{.host_count = 2 + sampler.DrawIndex(6), .seed = seed};
+  return std::make_unique<DurabilityRun>(options, sampler, Sampler(HashValues(seed, 14)), log)
+      ->Run();
 }
 
 }  // namespace coflow

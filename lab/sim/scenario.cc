@@ -6,6 +6,7 @@
 
 #include "harness/fault_timeline.h"
 #include "harness/random.h"
+#include "sim/domain_layout.h"
 #include "sim/job_faults.h"
 #include "sim/membership_phase.h"
 
@@ -95,6 +96,10 @@ class ScenarioGenerator {
     cluster.seed = seed_;
     cluster.host_count =
         (scenario_.fault_mix == FaultMix::kLongOutages ? 2 : 3) + sampler_.DrawIndex(8);
+    if (scenario_.fault_mix == FaultMix::kRackLoss) {
+      cluster.host_count += 4;
+      cluster.labels = DrawLabels(sampler_, cluster.host_count, 5 + sampler_.DrawIndex(2));
+    }
     cluster.fabric.link_mbps = std::array{20, 100, 100, 1000}[sampler_.DrawIndex(4)];
     cluster.fabric.rtt = DrawDuration(50us, 3ms);
     cluster.fabric.port_buffer_bytes = DrawChance(0.3) ? 32 << 10 : 128 << 10;
@@ -145,6 +150,7 @@ class ScenarioGenerator {
     for (int kind = 0; kind < kFaultKindCount; ++kind) {
       if (DrawChance(kind_share)) options.kinds.push_back(static_cast<FaultKind>(kind));
     }
+    if (scenario_.fault_mix == FaultMix::kRackLoss) options.kinds.push_back(FaultKind::kEmptyDisk);
     scenario_.faults = GenerateFaults(scenario_.trace, options);
     std::optional<HostId> disk_victim;
     for (Fault& fault : scenario_.faults) {
@@ -517,13 +523,50 @@ void AddDiskLosses(Scenario& scenario, Sampler& sampler) {
   coflows.insert(coflows.end() - 1, std::move(later_coflow));
 }
 
+// As in every schedule, a host has one fault at a time. Those of its rack take precedence.
+void ExtendFaultsToDomains(Scenario& scenario, Sampler& sampler) {
+  const std::vector<HostLabels>& labels = scenario.cluster.labels;
+  std::vector<Fault> faults;
+  const auto add_fault = [&](const Fault& fault) {
+    const auto collides = [&](const Fault& other) {
+      return !IsPartition(other.kind) && other.start <= fault.start + fault.duration &&
+             fault.start <= other.start + other.duration &&
+             std::ranges::find_first_of(fault.hosts, other.hosts) != fault.hosts.end() &&
+             // A snapshot disturbs nothing, however long ago it was taken.
+             !(fault.kind == FaultKind::kOldDisk &&
+               other.start + other.duration < fault.start + fault.duration) &&
+             !(other.kind == FaultKind::kOldDisk &&
+               fault.start + fault.duration < other.start + other.duration);
+    };
+    if (IsPartition(fault.kind) || std::ranges::none_of(faults, collides)) faults.push_back(fault);
+  };
+  std::stable_partition(scenario.faults.begin(), scenario.faults.end(),
+                        [](const Fault& fault) { return LosesDisk(fault.kind); });
+  for (Fault& fault : scenario.faults) {
+    const HostId host = fault.hosts.front();
+    if (IsPartition(fault.kind) && sampler.DrawIndex(2) == 0)
+      fault.hosts = ListDomainHosts(labels, &HostLabels::zone, host);
+    if (!LosesDisk(fault.kind) &&
+        (fault.kind != FaultKind::kPowerLoss || sampler.DrawIndex(2) == 0)) {
+      add_fault(fault);
+      continue;
+    }
+    for (const HostId rack_host : ListDomainHosts(labels, &HostLabels::rack, host))
+      add_fault({fault.kind, fault.start, fault.duration, {rack_host}});
+  }
+  scenario.faults = std::move(faults);
+}
+
 // An undeclared rollback among several disk faults is beyond the fault model, so few seeds have it.
 void DrawRestoresAndOperator(Scenario& scenario, Sampler& sampler) {
-  const bool has_undeclared_rollbacks =
-      scenario.fault_mix != FaultMix::kManyDisks || sampler.DrawIndex(5) == 0;
+  const bool has_undeclared_rollbacks = scenario.fault_mix == FaultMix::kManyDisks
+                                            ? sampler.DrawIndex(5) == 0
+                                            : scenario.fault_mix != FaultMix::kRackLoss;
   for (Fault& fault : scenario.faults)
     fault.restore_kind = DrawRestoreKind(sampler, has_undeclared_rollbacks);
-  scenario.has_early_operator = sampler.DrawIndex(4) == 0;
+  // An early `recover` quarantines flows, which would excuse failed reads.
+  scenario.has_early_operator =
+      scenario.fault_mix != FaultMix::kRackLoss && sampler.DrawIndex(4) == 0;
 }
 
 }  // namespace
@@ -542,6 +585,7 @@ Scenario GenerateScenario(uint64_t seed, FaultMix fault_mix) {
   Sampler sampler(seed);
   if (fault_mix == FaultMix::kPowerLoss) ReplaceFaultsWithPowerLosses(scenario, sampler);
   if (fault_mix == FaultMix::kManyDisks) AddDiskLosses(scenario, sampler);
+  if (fault_mix == FaultMix::kRackLoss) ExtendFaultsToDomains(scenario, sampler);
   DrawRestoresAndOperator(scenario, sampler);
   AddJobFaults(scenario, seed);
   return scenario;

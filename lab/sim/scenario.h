@@ -78,8 +78,12 @@ enum class FaultMix : uint8_t {
   kLongOutages,
   // The standard faults, and then those of membership_phase.h.
   kMembership,
-  // See durability_run.h. It has no Scenario.
+  // The standard faults on hosts with labels. Each disk fault strikes a whole rack, and some
+  // partitions cut off a zone. No flow may be lost.
+  kRackLoss,
+  // These two have no Scenario; see durability_run.h and failure_domain_run.h.
   kDurability,
+  kFailureDomains,
 };
 
 // A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,

@@ -21,6 +21,8 @@ SEED_COUNTS = {
     "long-outages": 5_000,
     "power-loss": 5_000,
     "membership": 5_000,
+    "rack-loss": 5_000,
+    "failure-domains": 5_000,
 }
 BATCH_SIZE = 25
 VIOLATION_EXIT_STATUS = 11

@@ -22,11 +22,6 @@ class IncarnationLog {
   // The sequence of this incarnation's LogPosition. It is 0 while a successor may not know it.
   [[nodiscard]] LogSequence GetSyncedSequence() const;
   [[nodiscard]] bool IncludesPosition(const LogPosition& position) const;
-  // Whether no earlier incarnation has had this directory id.
-  [[nodiscard]] bool IsDirectoryNew() const {
-    return incarnations_.size() == 1 ||
-           (incarnations_.end() - 2)->record.directory_id != services_.options.directory_id;
-  }
   // Whether the record at `sequence` was written before the directory was copied or restored.
   [[nodiscard]] bool IsInherited(LogSequence sequence) const {
     return sequence <= incarnations_.back().record.directory_start_sequence;
