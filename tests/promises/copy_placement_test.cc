@@ -124,6 +124,29 @@ TEST_F(CopyPlacementTest, NewLabelsMoveTheCopiesAFewAtATime) {
   ExpectFlowsAfterRackLoss(coflow, kSmallBytes);
 }
 
+// The moves take the receiver's egress port for seconds.
+TEST_F(CopyPlacementTest, TheMovesCostNoQuery) {
+  constexpr size_t kFlowCount = 24;
+  constexpr uint64_t kLargeBytes = 1'500'000;
+  Start({.host_count = size_t{4} * kRackSize, .fabric = {.link_mbps = 100}});
+  std::vector<ExpectedFlow> flows;
+  flows.reserve(kFlowCount);
+  for (size_t id = 0; id < kFlowCount; ++id)
+    flows.push_back({id, 0, static_cast<HostId>(1 + id % 3)});
+  StoreFlows(8, flows, kLargeBytes);
+  cluster->SetLabels(MakeLabels(4));
+  std::vector<Coflow> queries;
+  while (cluster->SumMetrics().copies_rebuilt < kFlowCount) {
+    ASSERT_LT(queries.size(), 2000);
+    // Host 0 receives one query, and sends a flow of another.
+    queries.push_back(Launch(0, {.timeout = 50ms, .flows = MakeFanIn(0, 1, 8)}, kSmallBytes));
+    queries.push_back(Launch(5, {.timeout = 50ms, .flows = MakeFanIn(5, 0, 4)}, kSmallBytes));
+    cluster->RunFor(40ms);
+  }
+  for (const Coflow& query : queries) ExpectOnTime(query);
+  EXPECT_GT(queries.size(), 100);
+}
+
 TEST_F(CopyPlacementTest, AMisplacedCopyStaysUntilItsSuccessorIsCommitted) {
   StartRacks(4, /*has_labels=*/false);
   const Coflow coflow = StoreFlows(8, {{0, 0, 1}}, kSmallBytes);

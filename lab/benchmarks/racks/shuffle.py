@@ -22,6 +22,7 @@ from typing import Any
 HOST_COUNT = 16
 RACK_SIZE = 4
 FLOWS_PER_HOST = 60
+PATTERNS = ["across", "within", "all"]
 # The link rate, or None for unshaped loopback; the size of a flow; the number of timed shuffles.
 CASES = [(1000, 1_000_000, 5), (None, 1_000_000, 5), (None, 2000, 60)]
 
@@ -68,44 +69,49 @@ def time_shuffle(coflow: Any, clients: list[Any], pattern: str, payload: bytes) 
     return duration_s
 
 
+def measure_pattern(
+    build_directory: Path, link_mbps: int | None, pattern: str, flow_size: int, shuffle_count: int
+) -> float:
+    """Returns the median time. A new cluster keeps one pattern's garbage from slowing the next."""
+    import coflow
+
+    with tempfile.TemporaryDirectory() as directory:
+
+        def run_cluster_command(words: str) -> Any:
+            command = [build_directory / "bin/coflow", "cluster", *words.split(), "--json"]
+            return json.loads(subprocess.check_output([*command, "--directory", directory]))
+
+        link = f"--link-mbps {link_mbps}" if link_mbps else "--link-mbps 10000 --no-shaping"
+        cluster = run_cluster_command(
+            f"up --hosts {HOST_COUNT} --racks {HOST_COUNT // RACK_SIZE} {link}"
+        )
+        try:
+            clients = [coflow.Client(host["socket"]) for host in cluster["hosts"]]
+            payload = random.randbytes(flow_size)
+            durations = [
+                time_shuffle(coflow, clients, pattern, payload) for _ in range(1 + shuffle_count)
+            ]
+            for client in clients:
+                client.close()
+        finally:
+            run_cluster_command("down")
+    return statistics.median(durations[1:])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build-directory", type=Path, default="build")
-    build_directory = parser.parse_args().build_directory.resolve()
+    parser.add_argument("--patterns", nargs="+", choices=PATTERNS, default=PATTERNS)
+    arguments = parser.parse_args()
+    build_directory = arguments.build_directory.resolve()
     sys.path.insert(0, str(build_directory / "python"))
-    import coflow
-
     for link_mbps, flow_size, shuffle_count in CASES:
-        with tempfile.TemporaryDirectory() as directory:
-
-            def run_cluster_command(words: str) -> Any:
-                command = [build_directory / "bin/coflow", "cluster", *words.split(), "--json"]
-                return json.loads(subprocess.check_output([*command, "--directory", directory]))
-
-            link = f"--link-mbps {link_mbps}" if link_mbps else "--link-mbps 10000 --no-shaping"
-            cluster = run_cluster_command(
-                f"up --hosts {HOST_COUNT} --racks {HOST_COUNT // RACK_SIZE} {link}"
-            )
-            try:
-                clients = [coflow.Client(host["socket"]) for host in cluster["hosts"]]
-                payload = random.randbytes(flow_size)
-                time_shuffle(coflow, clients, "all", payload)
-                durations: dict[str, list[float]] = {"across": [], "within": [], "all": []}
-                for _ in range(shuffle_count):
-                    for pattern, values in durations.items():
-                        values.append(time_shuffle(coflow, clients, pattern, payload))
-                for client in clients:
-                    client.close()
-            finally:
-                run_cluster_command("down")
-        results = [
-            f"{name} {1000 * statistics.median(values):.1f} ms"
-            for name, values in durations.items()
-        ]
-        print(
-            f"{link_mbps or 'unshaped'} Mbps, flows of {flow_size} B: {', '.join(results)}",
-            flush=True,
-        )
+        results = []
+        for pattern in arguments.patterns:
+            time_s = measure_pattern(build_directory, link_mbps, pattern, flow_size, shuffle_count)
+            results.append(f"{pattern} {1000 * time_s:.1f} ms")
+        link = f"{link_mbps} Mbps" if link_mbps else "unshaped"
+        print(f"{link}, flows of {flow_size} B: {', '.join(results)}", flush=True)
 
 
 if __name__ == "__main__":
