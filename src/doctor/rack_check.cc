@@ -15,8 +15,7 @@ std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostR
                                 HostId local_host) {
   if (!HasRackLabels(hosts)) {
     return {{"racks", Severity::kOk,
-             "no host has a rack label, so stored data survives the loss of one host, but not "
-             "necessarily of a rack"}};
+             "no host has a rack label, so both copies of a flow can be in one rack"}};
   }
   std::set<std::string> racks;
   std::vector<std::string> unlabelled_hosts;
