@@ -21,11 +21,19 @@ uint64_t GetWireBytes(const SimulatedDatagram& datagram) {
 
 void RemoveGatherProposals(SimulatedDatagram& datagram) {
   std::vector<std::byte> plaintext;
-  DecodeFrames(datagram.GetPlaintext(), [&](const auto& frame) {
-    if constexpr (!std::is_same_v<decltype(frame), const GatherProposalFrame&>) {
-      EncodeFrame(plaintext, frame);
+  for (Bytes rest = datagram.GetPlaintext(); !rest.empty();) {
+    std::vector<std::byte> part;
+    DecodeFrames(TakePart(rest).value_or(Bytes()), [&](const auto& frame) {
+      if constexpr (!std::is_same_v<decltype(frame), const GatherProposalFrame&>) {
+        EncodeFrame(part, frame);
+      }
+    });
+    if (!rest.empty()) {
+      plaintext.resize(plaintext.size() + kPartHeaderBytes);
+      WritePartHeader(part.size(), &plaintext[plaintext.size() - kPartHeaderBytes]);
     }
-  });
+    plaintext.insert(plaintext.end(), part.begin(), part.end());
+  }
   CopyBytes(plaintext, datagram.buffer.data());
   datagram.size = static_cast<uint32_t>(plaintext.size());
 }

@@ -6,8 +6,8 @@ namespace coflow {
 
 // X(name, help) for each monotonic counter of a node.
 #define COFLOW_NODE_COUNTERS(X)                                                     \
-  X(data_datagrams_sent, "Datagrams sent with payload")                             \
-  X(control_datagrams_sent, "Datagrams sent without payload")                       \
+  X(data_datagrams_sent, "Datagrams sent with payload, before coalescing")          \
+  X(control_datagrams_sent, "Datagrams sent without payload, before coalescing")    \
   X(datagrams_received, "Authenticated datagrams received")                         \
   X(malformed_datagrams, "Authenticated datagrams that did not decode")             \
   X(stale_datagrams, "Datagrams from an unverified or earlier incarnation")         \

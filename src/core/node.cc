@@ -155,7 +155,11 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
     ++services.metrics.stale_datagrams;
     return;
   }
-  impl_->ports.GetIngress().NoteDatagram(origin.peer, plaintext.size());
+  // The ports plan and measure as if nothing were coalesced.
+  Bytes rest = plaintext;
+  do {
+    impl_->ports.GetIngress().NoteDatagram(origin.peer, TakePart(rest).value_or(Bytes()).size());
+  } while (!rest.empty());
   if (impl_->peers.AcceptDatagram(origin, plaintext)) return impl_->HandleFrames(origin, plaintext);
   while (const auto held = impl_->peers.TakeAcceptedDatagram()) {
     impl_->HandleFrames(held->origin, held->plaintext);

@@ -1,10 +1,11 @@
 // Delimits the frames of a datagram, so that a node can skip what a later release has added.
 //
 // A frame is its header, the size of its fields, and the fields. The header is twice the index in
-// Frame, plus 1 if the rest of the datagram is the frame's payload (see SerializeTail). A decoder
-// ignores a frame of an unknown type, and the bytes after the last field that it knows.
+// Frame, plus 1 if the rest of the datagram's part is the frame's payload (see SerializeTail). A
+// decoder ignores a frame of an unknown type, and the bytes after the last field that it knows.
 #pragma once
 
+#include "wire/datagram_parts.h"
 #include "wire/frames.h"
 #include "wire/tagged.h"
 
@@ -13,7 +14,8 @@ namespace coflow {
 template <typename Message>
 void EncodeFrame(std::vector<std::byte>& output, const Message& frame) {
   constexpr size_t kType = kTagOf<Frame, Message>;
-  static_assert(2 * kType + 1 < 0x80, "the header must fit in one byte");
+  static_assert(2 * kType < std::to_integer<size_t>(kPartMarker),
+                "the header must fit in one byte");
   const size_t header_offset = output.size();
   Encoder encoder(output);
   encoder(2 * kType, uint8_t{0}, frame);
@@ -31,20 +33,29 @@ void EncodeFrame(std::vector<std::byte>& output, const Message& frame) {
   }
 }
 
+// Whether the encoded `frame` is a `Message`.
+template <typename Message>
+bool HasFrameType(Bytes frame) {
+  return std::to_integer<size_t>(frame.front()) / 2 == kTagOf<Frame, Message>;
+}
+
 // Passes each frame of a known type to `visitor`. Stops at the first malformed frame, and then
 // returns false.
 template <typename Visitor>
 bool DecodeFrames(Bytes plaintext, Visitor&& visitor) {
-  Decoder datagram(plaintext);
-  while (datagram.GetRemainingSize() > 0) {
-    uint64_t header = 0;
-    Bytes fields;
-    datagram(header, fields);
-    const Bytes tail = header % 2 != 0 ? datagram.GetRaw(datagram.GetRemainingSize()) : Bytes();
-    if (!datagram.IsValid()) return false;
-    Decoder decoder(fields, tail);
-    DecodeAlternative<Frame>(header / 2, decoder, visitor);
-    if (!decoder.IsValid()) return false;
+  while (!plaintext.empty()) {
+    const std::optional<Bytes> bytes = TakePart(plaintext);
+    if (!bytes) return false;
+    for (Decoder part(*bytes); part.GetRemainingSize() > 0;) {
+      uint64_t header = 0;
+      Bytes fields;
+      part(header, fields);
+      const Bytes tail = header % 2 != 0 ? part.GetRaw(part.GetRemainingSize()) : Bytes();
+      if (!part.IsValid()) return false;
+      Decoder decoder(fields, tail);
+      DecodeAlternative<Frame>(header / 2, decoder, visitor);
+      if (!decoder.IsValid()) return false;
+    }
   }
   return true;
 }

@@ -17,6 +17,7 @@ enum class Capability : uint8_t {
   kHostHealth,    // Acknowledged and declined calls, and shared outliers.
   kSourcePorts,   // A datagram's source port need not be the port on which its host receives.
   kManyMoves,     // A coflow can have more than kMaxLegacyMoveCount moves.
+  kCoalescing,    // A datagram can have several parts; see datagram_parts.h.
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {
@@ -25,7 +26,8 @@ constexpr uint64_t GetCapabilityBit(Capability capability) {
 
 inline constexpr uint64_t kOwnCapabilities =
     GetCapabilityBit(Capability::kDirectoryIds) | GetCapabilityBit(Capability::kHostHealth) |
-    GetCapabilityBit(Capability::kSourcePorts) | GetCapabilityBit(Capability::kManyMoves);
+    GetCapabilityBit(Capability::kSourcePorts) | GetCapabilityBit(Capability::kManyMoves) |
+    GetCapabilityBit(Capability::kCoalescing);
 
 // Asks for a Pong: to verify an incarnation, or to measure the path.
 struct PingFrame {

@@ -28,6 +28,8 @@ Peers::Peers(NodeServices& services, Transmitter& transmitter, IncarnationCallba
       path_mtu_prober_(services, transmitter, [this](HostId peer) { return MakePing(peer); }),
       port_selector_(services, transmitter, *this),
       handshake_pacer_(services, *this) {
+  transmitter.SetCoalescingCheck(
+      [this](HostId peer) { return HasCapability(peer, Capability::kCoalescing); });
   if (!services.options.get_verified_boot_id) StartHandshakes();
 }
 

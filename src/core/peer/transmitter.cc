@@ -12,6 +12,7 @@ constexpr Duration kPathMtuLifetime = 10min;
 constexpr Duration kSourcePortIdleTimeout = 20s;
 constexpr uint64_t kMinBurstDatagrams = 4;
 constexpr Duration kMaxBurstTime = 2ms;
+constexpr size_t kMinCoalescingRoom = 64;
 constexpr size_t kDataFixedBytes = 11;    // Type, size, priority and key.
 constexpr size_t kDataTypicalBytes = 15;  // With the flow id and the offset.
 
@@ -54,6 +55,7 @@ uint8_t Transmitter::UseSourcePort(HostId peer) {
 void Transmitter::SetSourcePort(HostId peer, uint8_t index) {
   if (index == UseSourcePort(peer)) return;
   // A posted Pong states the port that it leaves from.
+  FlushCoalesced();
   FlushOutbox(peer, kControlQueue);
   if (index == 0) {
     source_ports_.erase(peer);
@@ -107,7 +109,18 @@ void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
   }
 }
 
-void Transmitter::FlushPosted() {
+void Transmitter::FlushCoalesced() {
+  Environment& environment = services_.environment;
+  coalescer_.Drain([&](const Coalescer::Datagram& datagram) {
+    if (!services_.options.membership->Contains(datagram.peer)) return;
+    DatagramHeader header = MakeHeader(datagram.peer, datagram.queue);
+    header.has_payload = datagram.queue != kControlQueue;
+    coalescer_.WriteDatagram(datagram, environment.ReserveDatagram().data());
+    environment.CommitDatagram(header, datagram.size);
+  });
+}
+
+void Transmitter::FlushOutboxes() {
   for (const HostId peer : due_peers_) FlushOutbox(peer, kControlQueue);
   due_peers_.clear();
   for (; !lazy_peers_.empty() && CheckLinkRoom(); lazy_peers_.pop_front()) {
@@ -165,27 +178,53 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
       FlushOutbox(peer, kControlQueue);
     }
   }
-  refresh_piggyback_frames_();
-  const size_t size = posted.size() + frame.size() + payload.size();
-  const Bytes piggyback =
-      size + piggyback_frames_.size() <= GetMaxControlSize(peer) ? piggyback_frames_ : Bytes();
-  const size_t used_size = piggyback.size() + size;
-  const size_t max_size =
-      used_size <= GetMaxControlSize(peer) ? GetMaxControlSize(peer) : GetMaxPlaintextSize(peer);
-  const Bytes outliers = encode_outliers_(peer, max_size - std::min(used_size, max_size));
-  std::byte* output = Reserve(peer).data();
-  for (const Bytes part : {outliers, piggyback, posted, frame, payload})
-    output = CopyBytes(part, output);
-  DatagramHeader header = MakeHeader(peer, queue);
-  header.has_payload = !payload.empty();
-  Commit(header, outliers.size() + used_size);
+  size_t size = posted.size() + frame.size() + payload.size();
+  Bytes piggyback;
+  Bytes outliers;
+  if (!coalescer_.HasPeer(peer)) {
+    refresh_piggyback_frames_();
+    if (size + piggyback_frames_.size() <= GetMaxControlSize(peer)) piggyback = piggyback_frames_;
+    size += piggyback.size();
+    const size_t max_size =
+        size <= GetMaxControlSize(peer) ? GetMaxControlSize(peer) : GetMaxPlaintextSize(peer);
+    outliers = encode_outliers_(peer, max_size - std::min(size, max_size));
+    size += outliers.size();
+  }
+  const auto write = [&](MutableBytes space) {
+    std::byte* output = space.data();
+    for (const Bytes bytes : {outliers, piggyback, posted, frame, payload})
+      output = CopyBytes(bytes, output);
+  };
+  // A nearly full datagram gains nothing from the copy, and may start a run of Data frames.
+  if ((HasFrameType<RequestFrame>(frame) || HasFrameType<ReplyFrame>(frame)) &&
+      size + kMinCoalescingRoom <= GetMaxPlaintextSize(peer) && peer != services_.options.host &&
+      services_.options.membership->Contains(peer)) {
+    if (!coalescer_.HasRoom(size)) FlushCoalesced();
+    write(coalescer_.AddPart(peer, queue, size, GetMaxCoalescedSize(peer, payload.size())));
+    CountDatagram(queue, size, !payload.empty());
+  } else {
+    write(Reserve(peer));
+    DatagramHeader header = MakeHeader(peer, queue);
+    header.has_payload = !payload.empty();
+    Commit(header, size);
+  }
   if (posted.empty()) return;
   found->second->frames.clear();
   FlushOutbox(peer, queue);
 }
 
+// Only the loss of a larger payload starts a probe of the path MTU. So other frames must pass
+// wherever control datagrams do.
+size_t Transmitter::GetMaxCoalescedSize(HostId peer, size_t payload_size) const {
+  if (coalescer_.HasPeer(peer) && !can_coalesce_(peer)) return 0;
+  return payload_size > kMaxSmallPayloadBytes ? GetMaxPlaintextSize(peer) : GetMaxControlSize(peer);
+}
+
 MutableBytes Transmitter::Reserve(HostId peer) {
-  if (peer != services_.options.host) return services_.environment.ReserveDatagram();
+  if (peer != services_.options.host) {
+    if (!coalescer_.IsEmpty()) FlushCoalesced();  // No datagram overtakes them.
+    return services_.environment.ReserveDatagram();
+  }
   loopback_buffer_.resize(services_.GetMaxPlaintextSize());
   return loopback_buffer_;
 }
@@ -196,16 +235,17 @@ void Transmitter::Commit(const DatagramHeader& header, size_t size) {
     return;
   }
   if (!services_.options.membership->Contains(header.peer)) return;
-  link_idle_time_ =
-      std::max(link_idle_time_, services_.now) + GetPacingTime(size + kDatagramOverheadBytes);
-  if (header.queue >= kQueryQueue) {
-    query_idle_time_ =
-        std::max(query_idle_time_, services_.now) + GetPacingTime(size + kDatagramOverheadBytes);
-  }
-  sent_bytes_ += size + kDatagramOverheadBytes;
-  ++(header.has_payload ? services_.metrics.data_datagrams_sent
-                        : services_.metrics.control_datagrams_sent);
+  CountDatagram(header.queue, size, header.has_payload);
   services_.environment.CommitDatagram(header, size);
+}
+
+void Transmitter::CountDatagram(uint8_t queue, size_t size, bool has_payload) {
+  const Duration time = GetPacingTime(size + kDatagramOverheadBytes);
+  link_idle_time_ = std::max(link_idle_time_, services_.now) + time;
+  if (queue >= kQueryQueue) query_idle_time_ = std::max(query_idle_time_, services_.now) + time;
+  sent_bytes_ += size + kDatagramOverheadBytes;
+  ++(has_payload ? services_.metrics.data_datagrams_sent
+                 : services_.metrics.control_datagrams_sent);
 }
 
 bool Transmitter::TakeLoopback(std::vector<std::byte>& datagram) {

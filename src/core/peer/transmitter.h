@@ -7,10 +7,15 @@
 #include <deque>
 
 #include "base/queues.h"
+#include "core/peer/coalescer.h"
 #include "core/peer/rtt_estimator.h"
 #include "wire/frame_codec.h"
 
 namespace coflow {
+
+// A datagram with no more payload passes the smallest path MTU, so its loss says nothing about
+// that.
+inline constexpr size_t kMaxSmallPayloadBytes = 256;
 
 class Transmitter {
  public:
@@ -50,7 +55,9 @@ class Transmitter {
             .may_be_segmented = UsesSegmentation()};
   }
 
-  // Sends an Offer or Data `frame` now, followed by `payload`. Posted frames go first.
+  // Sends `frame`, followed by `payload`. Posted frames go first. A Request or a Reply waits until
+  // the next FlushPosted for others to share its datagram. It is paced and counted as if it had
+  // not.
   template <typename Message>
   void SendWithPayload(HostId peer, uint8_t queue, const Message& frame, Bytes payload) {
     SendPayloadBytes(peer, queue, EncodeFrame(frame), payload);
@@ -72,16 +79,23 @@ class Transmitter {
   // none.
   using FrameSource = std::function<Bytes(HostId peer, size_t room)>;
   void SetOutlierSource(FrameSource encode) { encode_outliers_ = std::move(encode); }
-  void FlushPosted();
+  // `can_coalesce` tells whether a peer has Capability::kCoalescing.
+  void SetCoalescingCheck(std::function<bool(HostId)> can_coalesce) {
+    can_coalesce_ = std::move(can_coalesce);
+  }
+  void FlushPosted() {
+    if (!coalescer_.IsEmpty()) FlushCoalesced();
+    if (!due_peers_.empty() || !lazy_peers_.empty()) FlushOutboxes();
+  }
   // Moves the next loopback datagram to `datagram`; returns false if there is none.
   bool TakeLoopback(std::vector<std::byte>& datagram);
 
   [[nodiscard]] RttEstimator& GetRtt() const { return rtt_; }
-  // The wire bytes of all datagrams sent to other hosts.
   // `refresh` is called before each use of the piggyback frames, which state their own age.
   void SetPiggybackRefresh(std::function<void()> refresh) {
     refresh_piggyback_frames_ = std::move(refresh);
   }
+  // The wire bytes of all datagrams sent to other hosts, before coalescing.
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   // Paces as if each datagram took `factor` times its time on the link.
   void SetSlowdown(double factor) { slowdown_ = factor; }
@@ -135,10 +149,15 @@ class Transmitter {
   [[nodiscard]] size_t GetMaxControlSize(HostId peer) const;
   void PostBytes(HostId peer, Bytes frame, Duration delay);
   [[nodiscard]] Duration GetBurstTime() const;
+  void FlushCoalesced();
+  void FlushOutboxes();
   void FlushOutbox(HostId peer, uint8_t queue);
   void SendControl(const DatagramHeader& header, Bytes frames);
+  // The size up to which a datagram with `payload_size` bytes of payload may grow, or 0.
+  [[nodiscard]] size_t GetMaxCoalescedSize(HostId peer, size_t payload_size) const;
   MutableBytes Reserve(HostId peer);
   void Commit(const DatagramHeader& header, size_t size);
+  void CountDatagram(uint8_t queue, size_t size, bool has_payload);
 
   NodeServices& services_;
   RttEstimator& rtt_;
@@ -152,6 +171,8 @@ class Transmitter {
   std::vector<std::byte> piggyback_frames_;
   std::function<void()> refresh_piggyback_frames_ = [] {};
   FrameSource encode_outliers_ = [](HostId /*peer*/, size_t /*room*/) { return Bytes(); };
+  Coalescer coalescer_;
+  std::function<bool(HostId)> can_coalesce_ = [](HostId /*peer*/) { return false; };
   std::vector<std::byte> frame_buffer_;
   std::vector<std::byte> loopback_buffer_;
   std::deque<std::vector<std::byte>> loopback_;
