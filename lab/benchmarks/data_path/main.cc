@@ -42,21 +42,14 @@ Usage ReadUsage(const std::vector<pid_t>& process_ids) {
 
 // The aggregators get the first CPUs of the caller's affinity mask, and the shards the others.
 void BindToCpus(const BenchOptions& options, uint32_t host) {
-  cpu_set_t mask{};
-  sched_getaffinity(0, sizeof mask, &mask);
-  std::vector<int> allowed_cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) allowed_cpus.push_back(cpu);
-  }
+  const std::vector<int> allowed_cpus = ListAllowedCpus();
   std::span<const int> cpus = allowed_cpus;
   if (options.aggregator_count > 0 && cpus.size() > 1) {
     const size_t split = std::min<size_t>(options.aggregator_cpu_count, cpus.size() - 1);
     cpus = options.IsShard(host) ? cpus.subspan(split) : cpus.first(split);
   }
   if (options.pins_shards && options.IsShard(host)) cpus = cpus.subspan(host % cpus.size(), 1);
-  CPU_ZERO(&mask);
-  for (const int cpu : cpus) CPU_SET(cpu, &mask);
-  CheckSyscall(sched_setaffinity(0, sizeof mask, &mask), "sched_setaffinity");
+  SetAllowedCpus(cpus);
 }
 
 void WriteBenchCluster(const BenchOptions& options) {

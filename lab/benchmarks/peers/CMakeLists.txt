@@ -1,13 +1,14 @@
 find_package(OpenSSL REQUIRED)
 
-add_library(peer_support STATIC support.cc fan_in.cc)
+add_library(peer_support STATIC support.cc fan_in.cc fan_in_capacity.cc)
 target_link_libraries(peer_support PUBLIC coflow_base)
 
 add_executable(peer_tcp_replay tcp_replay_main.cc tcp_worker.cc)
 target_link_libraries(peer_tcp_replay PRIVATE peer_support coflow_harness)
 
-add_executable(peer_fan_in fan_in_main.cc coflow_fan_in.cc gather_fan_in.cc udp_fan_in.cc)
-target_link_libraries(peer_fan_in PRIVATE peer_support coflow_runtime)
+add_executable(peer_fan_in fan_in_main.cc coflow_fan_in.cc gather_fan_in.cc tls_fan_in.cc
+  udp_fan_in.cc)
+target_link_libraries(peer_fan_in PRIVATE peer_support coflow_runtime OpenSSL::SSL)
 # It embeds a node, so it is linked as libcoflow is.
 set_target_properties(peer_fan_in PROPERTIES COFLOW_USES_LTO ON)
 

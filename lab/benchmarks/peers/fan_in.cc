@@ -10,10 +10,24 @@
 #include <random>
 #include <thread>
 
+#include "fan_in_capacity.h"
+
 namespace coflow {
 namespace {
 
 constexpr size_t kPayloadOffsetCount = 65521;
+
+void BindToOwnCpus(const FanInOptions& options, uint32_t server) {
+  if (options.aggregator_cpu_count == 0) return;
+  const std::vector<int> allowed_cpus = ListAllowedCpus();
+  const std::span<const int> cpus = allowed_cpus;
+  const size_t split = options.aggregator_cpu_count;
+  if (split >= cpus.size())
+    ExitWithError(fmt::format("--aggregator-cpus {} leaves none of {} CPUs", split, cpus.size()));
+  SetAllowedCpus(server == FanIn::kAggregator
+                     ? cpus.first(split)
+                     : cpus.subspan(split + server % (cpus.size() - split), 1));
+}
 
 // Forks the senders that listen on `ip_address`, or all if it is empty.
 std::vector<pid_t> StartSenders(const FanIn& fan_in, FanInTransport& transport,
@@ -25,6 +39,7 @@ std::vector<pid_t> StartSenders(const FanIn& fan_in, FanInTransport& transport,
     CheckSyscall(pipe(ready_pipe), "pipe");
     char byte = 0;
     process_ids.push_back(ForkChild([&] {
+      BindToOwnCpus(fan_in.GetOptions(), sender);
       transport.RunSender(sender, [&] { CheckSyscall(write(ready_pipe[1], &byte, 1), "write"); });
     }));
     close(ready_pipe[1]);
@@ -44,8 +59,6 @@ nlohmann::json RunRounds(const FanIn& fan_in, FanInTransport& transport,
   const auto first_round =
       static_cast<uint32_t>(options.warmup_seconds * options.rounds_per_second);
   const uint32_t round_count = fan_in.GetRoundCount();
-  transport.StartAggregator();
-  CheckSyscall(prctl(PR_SET_TIMERSLACK, 1), "prctl PR_SET_TIMERSLACK");
   const Time origin = Clock::now();
   const auto get_start = [&](uint32_t round) {
     return origin + FromSeconds(round / options.rounds_per_second);
@@ -93,12 +106,31 @@ nlohmann::json RunRounds(const FanIn& fan_in, FanInTransport& transport,
           {"flows_per_cpu_second", flow_count / (client_seconds + daemon_seconds)}};
 }
 
+nlohmann::json Measure(const FanIn& fan_in, FanInTransport& transport,
+                       std::vector<pid_t> process_ids, std::span<const pid_t> daemon_ids) {
+  if (!fan_in.GetOptions().finds_capacity) {
+    process_ids.push_back(getpid());
+    return RunRounds(fan_in, transport, process_ids, daemon_ids);
+  }
+  std::vector<pid_t> aggregator_ids{getpid()};
+  for (const pid_t id : daemon_ids)
+    (id == daemon_ids.front() ? aggregator_ids : process_ids).push_back(id);
+  return FindCapacity(fan_in, transport, aggregator_ids, process_ids);
+}
+
 void AddOptions(CLI::App& app, FanInOptions& options) {
   app.add_option("--senders", options.sender_count)->check(CLI::Range(1, 4000));
   app.add_option("--middle-tier", options.middle_tier_count,
                  "grpc and gather: servers between the aggregator and the senders")
       ->check(CLI::Range(0, 100));
   app.add_option("--flow-bytes", options.flow_bytes)->check(CLI::Range(1, 1 << 20));
+  app.add_option("--request-bytes", options.request_bytes, "gather, grpc and tls")
+      ->check(CLI::Range(4, 1 << 16));
+  app.add_flag("--find-capacity", options.finds_capacity,
+               "Search, from --rate, for the highest rate with 99% on time");
+  app.add_option("--seed", options.seed, "Of the arrivals of that search");
+  app.add_option("--aggregator-cpus", options.aggregator_cpu_count,
+                 "Give the aggregator that many CPUs, and each sender one of the others");
   app.add_option("--rate", options.rounds_per_second, "Rounds per second")
       ->check(CLI::Range(1.0, 1e5));
   app.add_option("--warmup-s", options.warmup_seconds)->check(CLI::Range(0.0, 600.0));
@@ -108,7 +140,7 @@ void AddOptions(CLI::App& app, FanInOptions& options) {
       ->check(CLI::ValidIPV4);
   app.add_option("--aggregator-address", options.aggregator_address)->check(CLI::ValidIPV4);
   app.add_option("--base-port", options.base_port, "Sender i listens on this port plus i");
-  app.add_option("--threads", options.thread_count, "grpc: the aggregator's completion queues")
+  app.add_option("--threads", options.thread_count, "grpc and tls: the aggregator's threads")
       ->check(CLI::Range(1, 64));
   app.add_option("--certificate", options.certificate,
                  "grpc: PEM file for the name localhost; none for plaintext");
@@ -125,8 +157,10 @@ void AddOptions(CLI::App& app, FanInOptions& options) {
 FanIn::FanIn(FanInOptions options)
     : options_(std::move(options)),
       payload_pool_(kPayloadOffsetCount + options_.flow_bytes, 0),
-      finish_times_(static_cast<size_t>((options_.warmup_seconds + options_.duration_seconds) *
-                                        options_.rounds_per_second)) {
+      finish_times_(options_.finds_capacity ? kMaxSearchRoundCount
+                                            : static_cast<size_t>((options_.warmup_seconds +
+                                                                   options_.duration_seconds) *
+                                                                  options_.rounds_per_second)) {
   std::ranges::generate(payload_pool_, std::mt19937(1));
 }
 
@@ -170,7 +204,8 @@ int RunFanIn(int argc, char** argv, const FanInTransports& transports) {
   app.option_defaults()->always_capture_default();
   app.add_option("transport", transport_name)->required()->check(CLI::IsMember(transports));
   AddOptions(app, options);
-  app.add_option("--daemon-pids", daemon_ids, "Processes whose CPU time also counts");
+  app.add_option("--daemon-pids", daemon_ids,
+                 "Processes whose CPU time also counts, the aggregator's first");
   auto* serve = app.add_option("--serve", served_address,
                                "Run only the senders of this address, for --duration-s");
   app.add_flag("--remote-senders", has_remote_senders, "Run only the aggregator")->excludes(serve);
@@ -181,9 +216,10 @@ int RunFanIn(int argc, char** argv, const FanInTransports& transports) {
   std::vector<pid_t> sender_ids;
   if (!has_remote_senders) sender_ids = StartSenders(fan_in, *transport, served_address);
   if (served_address.empty()) {
-    std::vector<pid_t> client_ids = sender_ids;
-    client_ids.push_back(getpid());
-    fmt::print("{}\n", RunRounds(fan_in, *transport, client_ids, daemon_ids).dump());
+    BindToOwnCpus(options, FanIn::kAggregator);
+    transport->StartAggregator();
+    CheckSyscall(prctl(PR_SET_TIMERSLACK, 1), "prctl PR_SET_TIMERSLACK");
+    fmt::print("{}\n", Measure(fan_in, *transport, sender_ids, daemon_ids).dump());
   } else {
     std::this_thread::sleep_for(FromSeconds(options.duration_seconds));
   }

@@ -18,16 +18,21 @@ struct FanInOptions {
   uint32_t sender_count = 32;
   uint32_t middle_tier_count = 0;
   uint32_t flow_bytes = 1000;
+  uint32_t request_bytes = sizeof(uint32_t);  // gather, grpc and tls.
   double rounds_per_second = 100;
   double warmup_seconds = 1;
   double duration_seconds = 5;
   uint32_t timeout_ms = 300;
+  bool finds_capacity = false;  // See fan_in_capacity.h.
+  uint64_t seed = 1;            // Of that search's arrivals.
+  // The aggregator gets that many of the caller's CPUs, and each sender one of the others.
+  uint32_t aggregator_cpu_count = 0;
   // Sender i listens on sender_addresses[i % size], port base_port + i.
   std::vector<std::string> sender_addresses = {"127.0.0.1"};
   std::string aggregator_address = "127.0.0.1";
   uint32_t base_port = 23000;
-  uint32_t thread_count = 1;                // grpc: the aggregator's completion queues.
-  std::filesystem::path certificate, key;   // grpc.
+  uint32_t thread_count = 1;                // grpc and tls: the aggregator's threads.
+  std::filesystem::path certificate, key;   // grpc and tls.
   std::filesystem::path sync_file;          // udp: empty for no sync.
   std::filesystem::path cluster_file;       // gather.
   bool is_embedded = false;                 // gather.
@@ -80,6 +85,7 @@ class FanInTransport {
 std::unique_ptr<FanInTransport> CreateUdpFanIn(FanIn& fan_in);
 std::unique_ptr<FanInTransport> CreateCoflowFanIn(FanIn& fan_in);
 std::unique_ptr<FanInTransport> CreateGatherFanIn(FanIn& fan_in);
+std::unique_ptr<FanInTransport> CreateTlsFanIn(FanIn& fan_in);
 std::unique_ptr<FanInTransport> CreateGrpcFanIn(FanIn& fan_in);
 
 using FanInTransports = std::map<std::string, std::unique_ptr<FanInTransport> (*)(FanIn&)>;

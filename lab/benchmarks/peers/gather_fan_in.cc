@@ -44,7 +44,7 @@ class GatherFanIn final : public FanInTransport {
   }
 
   void StartGather(uint32_t round, std::function<void()> on_complete) {
-    gather_.request = EncodeRequest(round);
+    gather_.request = EncodeRequest(round, options_.request_bytes);
     client_->GatherAsync(
         gather_,
         [this, round](const Reply& reply) {

@@ -136,6 +136,7 @@ class GrpcFanIn final : public FanInTransport {
                  void* tag) {
     peers::FlowRequest request;
     request.set_round(round);
+    request.mutable_padding()->resize(options_.request_bytes - sizeof round);
     call.is_client_call = true;
     call.round = round;
     call.sender = children_[child_index];
