@@ -20,6 +20,7 @@ class SheddingTest : public testing::Test {
     std::vector<HostId> shards{1, 2, 3};
     uint32_t random_shard_count = 0;  // If nonzero, each gather calls this many of `shards`.
     Duration callback_delay{};
+    Duration callback_time{};  // If nonzero, one thread runs the callbacks, and sets the delay.
     std::string service = "search";
     Duration timeout = 100ms;
     uint32_t uid = 1;
@@ -30,6 +31,7 @@ class SheddingTest : public testing::Test {
     double offered_count = 0;
     double complete_count = 0;
     double shed_count = 0;
+    Time callback_idle_time;
   };
 
   static constexpr Duration kServiceTime = 2ms;
@@ -45,7 +47,7 @@ class SheddingTest : public testing::Test {
     for (HostId host = 0; host < host_count; ++host) {
       for (const char* service : {"search", "report"}) {
         cluster->GetHost(host).Submit(
-            ServeRequest{service, {.allow_all_users = true, .concurrency = kMaxConcurrency}},
+            ServeRequest{service, {.allow_all_users = true, .concurrency = worker_count}},
             [this, host](const NodeReply& reply) {
               if (const auto* call = std::get_if<ServiceCall>(&reply)) HandleCall(host, *call);
             });
@@ -85,20 +87,37 @@ class SheddingTest : public testing::Test {
     request.callback_delay = load.callback_delay;
     load.offered_count += load.is_counted;
     lead.SetUid(load.uid);
-    lead.Submit(std::move(request), [&load, is_counted = load.is_counted](const NodeReply& reply) {
+    const Time deadline = cluster->GetTime() - age + load.timeout;
+    lead.Submit(std::move(request), [this, &load, deadline,
+                                     is_counted = load.is_counted](const NodeReply& reply) {
       const auto& update = std::get<GatherProgress>(reply).update;
-      if (!update || !is_counted) return;
-      load.complete_count += update->status == Status::kComplete;
+      if (!update) return;
+      const bool is_complete = update->status == Status::kComplete && QueueCallback(load, deadline);
+      if (!is_counted) return;
+      load.complete_count += is_complete;
       load.shed_count += update->miss_reason == MissReason::kRefused;
     });
   }
 
   std::unique_ptr<SimulatedCluster> cluster;
+  uint32_t worker_count = kMaxConcurrency;   // What each host tells its plan.
   std::map<HostId, Duration> service_times;  // By default kServiceTime.
   std::function<Duration()> draw_unqueued_time = [] { return Duration(); };
   std::vector<SheddingRank> received_ranks;
 
  private:
+  // Returns false if the callback would end after `deadline`, in which case it does not run.
+  bool QueueCallback(Load& load, Time deadline) {
+    if (load.callback_time == Duration::zero()) return true;
+    const Time now = cluster->GetTime();
+    const Time end_time = std::max(load.callback_idle_time, now) + load.callback_time;
+    cluster->GetQueue().Schedule(end_time,
+                                 [&load, delay = end_time - now] { load.callback_delay = delay; });
+    if (end_time > deadline) return false;
+    load.callback_idle_time = end_time;
+    return true;
+  }
+
   void HandleCall(HostId host, const ServiceCall& call) {
     received_ranks.push_back(call.shedding_rank);
     SimulatedHost& server = cluster->GetHost(host);
@@ -133,6 +152,25 @@ TEST_F(SheddingTest, OverloadKeepsItsGoodputAndEndsWithinASecond) {
     Run(1s, 1s);
     EXPECT_EQ(load.complete_count, load.offered_count) << factor;
   }
+}
+
+TEST_F(SheddingTest, OverloadedWorkersAreNotKeptAtTheirDeadlines) {
+  worker_count = 1;
+  Start();
+  const Load& load = AddLoad({.rate = 10 * kCapacity});
+  Run(1s, 2s);
+  EXPECT_GT(load.complete_count, 0.9 * 2 * kCapacity);
+  EXPECT_LT(load.offered_count - load.shed_count - load.complete_count, 0.5 * load.complete_count);
+}
+
+TEST_F(SheddingTest, GathersThatWaitForTheirCallbacksCountAsRunning) {
+  Start();
+  for (const HostId host : {1, 2, 3}) service_times[host] = 1us;
+  Load& load = AddLoad({.rate = 100, .callback_time = 5ms});
+  Run(0s, 500ms);
+  load.rate = 2000;
+  Run(1s, 3s);
+  EXPECT_GT(load.complete_count, 0.97 * 3 * 200);
 }
 
 TEST_F(SheddingTest, WaitForAPlannedRestartShedsNothing) {

@@ -25,7 +25,8 @@ Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey
       .service = HashServiceName(request.service_owner_uid.value_or(caller_uid), request.service),
       .rank = request.shedding_rank ? *request.shedding_rank
                                     : ComputeSheddingRank(key, cost, request.weight),
-      .timeout = request.timeout};
+      .timeout = request.timeout,
+      .callback_delay = request.callback_delay};
 }
 
 std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& selector,

@@ -2,16 +2,21 @@
 
 namespace coflow {
 
+void CpuMeter::NoteSocketDelay() {
+  const Time sleep_time = std::exchange(sleep_time_, kNever);
+  if (sleep_time < services_.now)
+    period_.wait_time += std::min(services_.socket_delay, services_.now - sleep_time);
+}
+
 void CpuMeter::NoteBusyTime(Duration time) {
+  sleep_time_ = services_.now + time;
   period_.busy_time += time;
   const Duration elapsed = std::max(services_.now - start_time_, period_.busy_time);
   if (elapsed < kPortTuning.cpu.period) return;
   // The last iteration may run beyond `now`. That time belongs to this period, not to the next.
   start_time_ = std::min(start_time_ + elapsed, services_.now + time);
   const Period period = std::exchange(period_, {});
-  const double utilization =
-      std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);
-  if (utilization < kPortTuning.cpu.saturated_utilization) {
+  if (period.busy_time + period.wait_time < Scale(elapsed, kPortTuning.cpu.saturated_utilization)) {
     saturated_count_ = 0;
     return;
   }
@@ -26,8 +31,9 @@ void CpuMeter::NoteBusyTime(Duration time) {
   const Period* worst = std::ranges::max_element(samples_, {}, get_cost);
   Period total;
   for (const Period& sample : samples_) {
-    if (&sample != worst)
-      total = {total.busy_time + sample.busy_time, total.cost_bytes + sample.cost_bytes};
+    if (&sample == worst) continue;
+    total.busy_time += sample.busy_time;
+    total.cost_bytes += sample.cost_bytes;
   }
   nanoseconds_per_byte_ = get_cost(total);
   expiry_ = services_.now + kPortTuning.cpu.estimate_lifetime;

@@ -20,7 +20,10 @@ class CpuMeter {
 
   // Call for all datagrams that are sent or received.
   void NoteDatagrams(PortWork work) { period_.cost_bytes += ComputeCostBytes(work); }
-  // The loop ran, or waited for a core, for `time`.
+  // Call for each datagram that is read. The time for which the first of an iteration has waited is
+  // the loop's wait for a core. It counts toward saturation, but is no cost of the datagrams.
+  void NoteSocketDelay();
+  // An iteration of the loop took `time`.
   void NoteBusyTime(Duration time);
 
   // Datagrams may be waiting for the loop, so their delay says nothing about the network.
@@ -36,6 +39,7 @@ class CpuMeter {
 
   struct Period {
     Duration busy_time{};
+    Duration wait_time{};
     uint64_t cost_bytes = 0;
   };
 
@@ -44,7 +48,8 @@ class CpuMeter {
   }
 
   const NodeServices& services_;
-  Time start_time_;  // Of the period.
+  Time start_time_;           // Of the period.
+  Time sleep_time_ = kNever;  // The end of the last iteration, until the next reads a datagram.
   Period period_;
   std::array<Period, kSampleCount> samples_;
   uint32_t saturated_count_ = 0;  // Of consecutive periods.

@@ -92,6 +92,7 @@ void IngressPort::NoteDatagram(HostId sender, size_t plaintext_size) {
   const bool is_behind = services_.socket_delay > kPortTuning.ingress.max_granting_socket_delay;
   grant_resume_time_ =
       is_behind ? services_.now + kPortTuning.ingress.socket_drain_time : Time::min();
+  capacity_.NoteSocketDelay();
   capacity_.NoteDatagrams({plaintext_size + kDatagramOverheadBytes, 1});
   const Duration time = GetPacingTime({plaintext_size + kDatagramOverheadBytes, 1});
   fabric_.NoteDatagram(sender, plaintext_size + kDatagramOverheadBytes);
@@ -275,7 +276,9 @@ bool IngressPort::TryCharge(WindowCharge& charge, HostId sender, uint64_t size,
 std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass service_class,
                                                 Duration lookahead) {
   const Duration time = GetPacingTime(work);
-  // No window bounds reservations, so on a slow CPU they would all queue in the socket.
+  // No window bounds reservations, so on a slow CPU they would all queue in the socket. A loop
+  // that has become idle has overestimated their cost.
+  if (!capacity_.IsCpuBusy()) cpu_idle_time_ = services_.now;
   if (cpu_idle_time_ > services_.now + kPortTuning.ingress.max_queue_time) {
     pacer_timer_.Set(cpu_idle_time_ - kPortTuning.ingress.max_queue_time / 2);
     return std::nullopt;

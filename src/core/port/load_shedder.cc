@@ -6,6 +6,7 @@ namespace coflow {
 namespace {
 
 constexpr size_t kMaxLedServiceCount = 4096;
+constexpr size_t kMaxEndedQueryCount = 1024;
 
 DemotionCause MakeCause(HostId host, PortSide side) {
   return {.host = host, .side = side, .bottleneck = Bottleneck::kUnplanned};
@@ -39,10 +40,20 @@ std::optional<DemotionCause> Query::CheckHost(HostId host) const {
   return MakeCause(host, PortSide::kEgress);
 }
 
+void LoadShedder::Service::RemoveHandledQueries(Time now) {
+  while (!ended_queries.empty() && (ended_queries.front().end_time <= now - callback_delay ||
+                                    ended_queries.size() > kMaxEndedQueryCount)) {
+    sampled_running_count += (ended_queries.front().running_count - sampled_running_count) /
+                             kOverloadTuning.prior_running_count;
+    ended_queries.pop_front();
+  }
+}
+
 LeadLoad LoadShedder::MeasureLoad(uint32_t uid, const Service& service) const {
   return {.max_rank_bound = service.max_rank_bound,
           .user_share = table_.GetShares().ComputeShare(uid),
-          .running_count = static_cast<double>(service.token.use_count() - 1),
+          .running_count = static_cast<double>(service.token.use_count() - 1 +
+                                               std::ssize(service.ended_queries)),
           .sampled_running_count = service.sampled_running_count,
           .feedback_delay = services_.now - std::max(frame_time_, service.end_time),
           .baseline = service.controller.GetBaseline()};
@@ -93,14 +104,17 @@ std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
   service.max_rank_bound =
       std::max(query.rank.upper_bound / kRankScale,
                service.max_rank_bound - std::abs(1.0 * elapsed / kOverloadTuning.rank_decay_time));
+  service.callback_delay = std::clamp(query.callback_delay, Duration::zero(), query.timeout);
+  service.RemoveHandledQueries(services_.now);
+  query.start_time = services_.now - query.age;
   query.load = MeasureLoad(query.uid, service);
   if (service.planned_token.use_count() == 1) service.idle_time = services_.now;
   if (query.service == kStoredService) CheckStall(id, service, query);
-  if (query.age < Scale(query.timeout, kOverloadTuning.max_counted_age))
-    query.token = service.token;
   query.lead_threshold =
       GetLeadController(id, service).ComputeThreshold(services_.now, query.timeout, query.load);
   query.host_thresholds = ListHostThresholds(id, query.timeout, query.load);
+  if (query.HasThresholds() || query.age < Scale(query.timeout, kOverloadTuning.max_counted_age))
+    query.token = service.token;
   if (query.rank.value / kRankScale <= query.lead_threshold) return std::nullopt;
   return MakeCause(services_.options.host, PortSide::kIngress);
 }
@@ -182,6 +196,8 @@ LoadShedder::Service* LoadShedder::EndQuery(const Query& query) {
     return nullptr;
   }
   Service& service = found->second;
+  service.ended_queries.push_back({services_.now, query.load.running_count});
+  service.RemoveHandledQueries(services_.now);
   service.demoted_share /= 1 + (services_.now - std::exchange(service.end_time, services_.now)) /
                                    (query.timeout * kOverloadTuning.demoted_time_window);
   return &service;
@@ -192,7 +208,10 @@ void LoadShedder::RecordDelays(const Query& query, const std::optional<HostDelay
   Service* service = EndQuery(query);
   if (service == nullptr) return;
   service->demoted_share -= service->demoted_share / kOverloadTuning.demoted_count_window;
-  AddSamples(query, *service, lead_delay, delays);
+  // A plan serves the queries that it keeps without a queue, however many it demotes.
+  const bool is_exception = service->IsMostlyDemoted() && !service->HasOneDemotingHost() &&
+                            !service->controller.IsShedding(services_.now);
+  AddSamples(query, *service, is_exception ? std::nullopt : lead_delay, delays);
 }
 
 // No single other host decides the lead's sample, unless the service has no second one. So a gather
@@ -224,7 +243,12 @@ void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
   const bool is_same_host = std::exchange(service->demoting_host, demoting_host) == demoting_host &&
                             demoting_host != services_.options.host;
   service->same_host_demotion_count = is_same_host ? service->same_host_demotion_count + 1 : 0;
-  if (service->demoted_share <= kOverloadTuning.max_demoted_share) return;
+  // A plan that chooses few victims does better than shedding. But once there is a threshold, it is
+  // cheaper to shed a query than to start it and then to demote it.
+  if (!service->IsMostlyDemoted() && query.lead_threshold == kNoThreshold &&
+      query.FindHostThreshold(demoting_host) == kNoThreshold) {
+    return;
+  }
   const HostDelay delay{demoting_host, query.timeout, /*has_expired=*/true};
   AddSamples(query, *service, service->HasOneDemotingHost() ? std::nullopt : std::optional(delay),
              std::span(&delay, 1));
@@ -234,21 +258,16 @@ void LoadShedder::AddSamples(const Query& query, Service& service,
                              const std::optional<HostDelay>& lead_delay,
                              std::span<const HostDelay> delays) {
   const ServiceId id(query.uid, query.service);
-  service.sampled_running_count += (query.load.running_count - service.sampled_running_count) /
-                                   kOverloadTuning.prior_running_count;
   LeadLoad load = MeasureLoad(query.uid, service);
   load.feedback_delay = query.load.feedback_delay;
   // The count at its start did not include `query` either.
-  load.running_count -= query.token ? 1 : 0;
+  load.running_count -= (query.token ? 1 : 0) + (service.ended_queries.empty() ? 0 : 1);
   DelaySample sample{.timeout = query.timeout,
                      .rank_bound = query.rank.upper_bound / kRankScale,
-                     .threshold = query.lead_threshold};
+                     .threshold = query.lead_threshold,
+                     .total_time = services_.now - query.start_time};
   if (lead_delay) {
-    // Many demotions count as a delay, so the threshold settles where the plans demote fewer.
-    const double limit = kOverloadTuning.max_demoted_share;
-    const double demoted_share = service.HasOneDemotingHost() ? 0 : service.demoted_share;
-    sample.delay = std::max(lead_delay->delay, Scale(service.controller.GetTimeout(),
-                                                     (demoted_share - limit) / (1 - limit)));
+    sample.delay = lead_delay->delay;
     sample.has_expired = lead_delay->has_expired;
     sample.handler_time = lead_delay->handler_time;
     AddLeadSample(id, service, sample, load);

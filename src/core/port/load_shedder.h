@@ -13,6 +13,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+
 #include "base/admission_limits.h"
 #include "core/port/overload_tuning.h"
 #include "core/port/threshold_table.h"
@@ -26,14 +28,20 @@ struct Query {
   [[nodiscard]] double FindHostThreshold(HostId host) const;
   // Returns the cause if `host` has no capacity for this query.
   [[nodiscard]] std::optional<DemotionCause> CheckHost(HostId host) const;
+  // Whether its lead or any host had a threshold when it started.
+  [[nodiscard]] bool HasThresholds() const {
+    return lead_threshold != kNoThreshold || !host_thresholds.empty();
+  }
 
   uint32_t uid = 0;
   uint32_t service = kStoredService;
   SheddingRank rank;
   Duration timeout{};
-  Duration age{};  // When its lead got it.
+  Duration age{};             // When its lead got it.
+  Duration callback_delay{};  // See GatherRequest.
 
-  // CheckQuery sets these four. The shedder counts the copies of the token as running queries.
+  // CheckQuery sets these five. The shedder counts the copies of the token as running queries.
+  Time start_time;
   std::shared_ptr<const void> token;
   LeadLoad load;
   double lead_threshold = kNoThreshold;
@@ -90,6 +98,16 @@ class LoadShedder {
 
   // The queries that this host leads for one user and service.
   struct Service {
+    struct EndedQuery {
+      Time end_time;
+      double running_count = 0;  // At its start.
+    };
+
+    // Removes the `ended_queries` whose callbacks have run by `now`.
+    void RemoveHandledQueries(Time now);
+    [[nodiscard]] bool IsMostlyDemoted() const {
+      return demoted_share > kOverloadTuning.max_demoted_share;
+    }
     // The demotions are then that host's overload, and not the lead's.
     [[nodiscard]] bool HasOneDemotingHost() const {
       return static_cast<double>(same_host_demotion_count) >=
@@ -101,6 +119,9 @@ class LoadShedder {
     std::shared_ptr<const void> planned_token = std::make_shared<char>();
     double max_rank_bound = std::numeric_limits<double>::lowest();  // Shed queries count too.
     double sampled_running_count = 0;
+    // These wait for their caller, which is `callback_delay` behind, so they count as running.
+    std::deque<EndedQuery> ended_queries;
+    Duration callback_delay{};
     double demoted_share = 0;  // Of the recent queries, those that a plan demoted and that missed.
     HostId demoting_host = kUnknownHost;  // Of the last such query.
     uint64_t same_host_demotion_count = 0;

@@ -6,18 +6,29 @@ namespace coflow {
 namespace {
 
 constexpr double kShareScale = UINT8_MAX;
+constexpr double kCountScale = 16;
 
 double ComputeTarget(const LeadLoad& load) {
   return std::lerp(kOverloadTuning.light_user_target_queueing, kOverloadTuning.target_queueing,
                    load.user_share);
 }
 
-double ComputeGain(double min_gain, double max_gain, double lag, const LeadLoad& load) {
-  const double lag_factor =
-      1 + std::min(lag, kOverloadTuning.max_lag) / kOverloadTuning.half_gain_lag;
-  const double count = std::max({load.running_count, load.sampled_running_count, 1.0}) - 1;
-  return std::lerp(min_gain / lag_factor, max_gain,
-                   count / (count + kOverloadTuning.prior_running_count));
+// A loop whose feedback is `lag` time units old needs a lower gain.
+double ReduceGain(double gain, double lag) {
+  return gain / (1 + std::min(lag, kOverloadTuning.max_lag) / kOverloadTuning.half_gain_lag);
+}
+
+// By how much the threshold of a lead with `count` running queries is below that of one with
+// `reference_count`. One or two running queries say nothing about a queue, and count for little.
+double ComputeCountPenalty(double count, double reference_count) {
+  const double prior_count = kOverloadTuning.prior_running_count;
+  return kOverloadTuning.running_count_gain *
+         std::log(std::hypot(count, prior_count) / std::hypot(reference_count, prior_count));
+}
+
+// 0 for a controller that sets a rate, and near 1 for one that sets a concurrency limit.
+double ComputeCountShare(double count) {
+  return count / (count + kOverloadTuning.prior_running_count);
 }
 
 double ComputeWeight(double elapsed, double window) {
@@ -78,12 +89,11 @@ double OverloadController::ComputeThreshold(Time now, Duration timeout,
                               kOverloadTuning.target_queueing) {
     return kNoThreshold;
   }
-  // At a saturated bottleneck the whole delay grows with the running count, even from no queue.
-  const double queueing = ComputeQueueing(Scale(standing_delay_, load.ComputeGrowth()));
   const double gain =
-      ComputeGain(kOverloadTuning.min_proportional_gain, kOverloadTuning.max_proportional_gain,
-                  1.0 * (now - update_time_) / GetTimeUnit(), load);
-  return *threshold_ - std::min(gain * (queueing - ComputeTarget(load)), kOverloadTuning.max_depth);
+      ReduceGain(kOverloadTuning.proportional_gain, 1.0 * (now - update_time_) / GetTimeUnit());
+  const double penalty = gain * (ComputeQueueing(standing_delay_) - ComputeTarget(load)) +
+                         ComputeCountPenalty(load.running_count, running_count_);
+  return *threshold_ - std::min(penalty, kOverloadTuning.max_depth);
 }
 
 void OverloadController::AddSample(Time now, const DelaySample& sample, const LeadLoad& load) {
@@ -102,18 +112,18 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
   const double elapsed = 1.0 * interval / GetTimeUnit();
   timeout_ += Scale(sample.timeout - timeout_, ComputeWeight(elapsed, tuning.lifetime));
   if (!sample.has_expired) UpdateBaseline(elapsed, sample);
-  standing_delay_ =
-      std::min(sample.has_expired ? std::max(sample.delay, standing_delay_) : sample.delay,
-               standing_delay_ + std::min(interval, Scale(timeout_, tuning.max_delay_step)));
+  UpdateStandingDelay(interval, sample);
   peak_delay_ = threshold_ ? std::max(peak_delay_, standing_delay_) : standing_delay_;
   const bool is_overloaded =
       sample.has_expired && ComputeQueueing(standing_delay_) >= tuning.start_queueing;
-  expired_share_ +=
-      ((is_overloaded ? 1 : 0) - expired_share_) * ComputeWeight(elapsed, tuning.expiry_window);
+  expired_share_ += ((is_overloaded ? 1 : 0) - expired_share_) * ComputeWeight(elapsed, 1);
   if (threshold_) {
     MoveThreshold(std::min(elapsed, 1.0), sample, load);
   } else if (ShouldStart(load)) {
     threshold_ = load.max_rank_bound;
+    // By Little's law, this count would have had the target delay.
+    const Duration target_delay = baseline_ + Scale(timeout_ - baseline_, ComputeTarget(load));
+    running_count_ = load.sampled_running_count * target_delay / standing_delay_;
   }
 }
 
@@ -124,6 +134,22 @@ void OverloadController::Initialize(Time now, const DelaySample& sample) {
   standing_delay_ = baseline_ =
       std::min(Scale(sample.delay, kOverloadTuning.initial_baseline_factor),
                Scale(timeout_, kOverloadTuning.max_initial_baseline));
+}
+
+// The fastest of many running queries says little about the others, so a controller that limits
+// their count follows the mean of about that many samples.
+void OverloadController::UpdateStandingDelay(Duration interval, const DelaySample& sample) {
+  const double count = threshold_ ? running_count_ : 0;
+  const Duration excess = sample.delay - standing_delay_;
+  if (excess > Duration::zero()) {
+    const Duration envelope_step =
+        std::min({excess, interval, Scale(timeout_, kOverloadTuning.max_delay_step)});
+    standing_delay_ +=
+        Scale(envelope_step, 1 - ComputeCountShare(count)) +
+        Scale(excess, ComputeCountShare(count) / (count + kOverloadTuning.prior_running_count));
+  } else if (!sample.has_expired) {
+    standing_delay_ += Scale(excess, 1 / (count + 1));
+  }
 }
 
 // While the controller keeps a queue, the baseline must not absorb it. But no queue is left for a
@@ -154,12 +180,26 @@ void OverloadController::MoveThreshold(double elapsed, const DelaySample& sample
   const double queueing = ComputeQueueing(standing_delay_) * load.ComputeGrowth();
   const double error = std::clamp(std::log(ComputeTarget(load) / (queueing + 1e-6)),
                                   -tuning.max_error, tuning.max_error);
-  const double gain = ComputeGain(tuning.integral_gain, tuning.integral_gain,
-                                  1.0 * load.feedback_delay / GetTimeUnit(), load);
-  const double change = gain * error * elapsed;
-  threshold_ =
-      std::max(*threshold_ + change, std::min(*threshold_, sample.rank_bound - tuning.max_depth));
-  if (*threshold_ > load.max_rank_bound + tuning.max_headroom) threshold_.reset();
+  // The reference count follows the leads' own, which changes no lead's threshold.
+  const double count = std::lerp(running_count_, load.running_count, ComputeWeight(elapsed, 1));
+  const double threshold = *threshold_ - ComputeCountPenalty(count, running_count_);
+  running_count_ = count;
+  // The more queries run, the more of a change of the threshold goes into their count.
+  const double count_share = ComputeCountShare(count);
+  double gain = ReduceGain(tuning.integral_gain * (1 + count_share),
+                           (1 - count_share) * load.feedback_delay / GetTimeUnit());
+  // A wait that a plan chose never lowers the threshold. But it shows that the bottleneck is busy,
+  // so a higher count would gain little, and the first sign of too high a count is many misses.
+  if (error > 0) {
+    const double total_queueing = ComputeQueueing(sample.total_time);
+    gain *= 1 - count_share * std::min(total_queueing / (2 * ComputeTarget(load)), 1.0);
+  }
+  threshold_ = std::max(threshold + gain * error * elapsed,
+                        std::min(threshold, sample.rank_bound - tuning.max_depth));
+  if (*threshold_ >
+      load.max_rank_bound + tuning.max_headroom * (1 + tuning.running_count_gain * count_share)) {
+    threshold_.reset();
+  }
 }
 
 ControllerState OverloadController::GetState() const {
@@ -173,7 +213,8 @@ ControllerState OverloadController::GetState() const {
       .baseline = static_cast<uint16_t>(encode_share(1.0 * baseline_ / timeout, UINT16_MAX)),
       .expired_share = static_cast<uint8_t>(encode_share(expired_share_, kShareScale)),
       .peak_delay_ms =
-          static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(peak_delay_).count())};
+          static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(peak_delay_).count()),
+      .running_count = static_cast<uint32_t>(std::lround(running_count_ * kCountScale))};
   if (threshold_) state.threshold = static_cast<int32_t>(std::lround(*threshold_ * kRankScale));
   return state;
 }
@@ -188,6 +229,7 @@ void OverloadController::SetState(const ControllerState& state, Time update_time
   baseline_ =
       Scale(timeout_, std::min(1.0 * state.baseline / UINT16_MAX, kOverloadTuning.max_baseline));
   expired_share_ = state.expired_share / kShareScale;
+  running_count_ = state.running_count / kCountScale;
 }
 
 }  // namespace coflow

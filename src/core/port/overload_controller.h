@@ -5,6 +5,10 @@
 // would not help those. The controller holds the standing delay a little above a baseline, which
 // stands for round trips, handlers and syncs. So it sheds only while the bottleneck is never idle.
 //
+// A threshold alone sets a rate, and a rate that is slightly too high fills a queue without bound,
+// which a plan may hide until its queries miss. So each lead's threshold also falls with its count
+// of running queries. For a busy lead, the controller thus sets a concurrency limit.
+//
 // An expired query shows only that its delay exceeds its own timeout. It can raise the standing
 // delay to that value, and never lowers it.
 //
@@ -28,6 +32,7 @@ struct DelaySample {
   double rank_bound = 0;            // The query's SheddingRank::upper_bound, as a plain logarithm.
   double threshold = kNoThreshold;  // The one that the query passed.
   Duration handler_time{};          // A part of `delay` in which the query waited in no queue.
+  Duration total_time{};  // From its start to its end, including the waits that plans chose.
 };
 
 // What a lead knows about its own queries of the service.
@@ -80,12 +85,14 @@ class OverloadController {
   [[nodiscard]] double ComputeQueueing(Duration delay) const;
   [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
   void Initialize(Time now, const DelaySample& sample);
+  void UpdateStandingDelay(Duration interval, const DelaySample& sample);
   // In these two, `elapsed` is in time units.
   void UpdateBaseline(double elapsed, const DelaySample& sample);
   void MoveThreshold(double elapsed, const DelaySample& sample, const LeadLoad& load);
 
   Time update_time_ = Time::min();
   std::optional<double> threshold_;  // The integral term. Present while it sheds.
+  double running_count_ = 0;         // `threshold_` is that of a lead with this count.
   Duration timeout_{};               // A moving average.
   Duration standing_delay_{};
   Duration peak_delay_{};  // The highest standing delay since the shedding started.

@@ -29,10 +29,9 @@ struct OverloadTuning {
   double baseline_rise_window = 12;
   double shedding_baseline_rise_window = 30;
 
-  // Shedding starts if queries expire at this queueing for this share of the recent time...
+  // Shedding starts if queries expire at this queueing for this share of the last time unit...
   double start_queueing = 0.5;
   double start_expired_share = 0.5;
-  double expiry_window = 1;
   // ...or if a busy lead, which runs this many queries, predicts this queueing for the next one.
   double busy_running_count = 16;
   double surge_queueing = 1.5;
@@ -43,17 +42,17 @@ struct OverloadTuning {
   // Stored coflows are stalled if their running count has grown by this factor and none has ended.
   double stall_growth = 3;
   // Above this share of demoted misses, the plans waste more on their victims than shedding would.
-  double max_demoted_share = 0.55;
+  double max_demoted_share = 0.6;
   double demoted_count_window = 32;
   double demoted_time_window = 4;
 
   // The queueing that the user with the largest share is held to, and one with no share.
   double target_queueing = 0.15;
   double light_user_target_queueing = 0.6;
-  // The gain of a lead with no running query, and with many. Only many show the queue without a
-  // lag, which a high gain needs. Without them, the gains halve at this lag, up to the maximum.
-  double min_proportional_gain = 3;
-  double max_proportional_gain = 8;
+  // The threshold falls by this much for each factor of e in the count of running queries.
+  double running_count_gain = 4;
+  // These two gains of the queueing halve at this lag of the feedback, up to the maximum.
+  double proportional_gain = 4;
   double integral_gain = 0.65;
   double half_gain_lag = 0.5;
   double max_lag = 2;

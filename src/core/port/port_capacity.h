@@ -38,6 +38,7 @@ class PortCapacity {
   }
 
   void NoteDatagrams(PortWork work) { cpu_.NoteDatagrams(work); }
+  void NoteSocketDelay() { cpu_.NoteSocketDelay(); }
 
  private:
   [[nodiscard]] Duration GetFabricTime(PortWork work) const {
