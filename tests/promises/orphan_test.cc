@@ -280,6 +280,24 @@ TEST_F(OrphanTest, CopiesOfARemovedReceiverAreOrphansUntilItReturns) {
   EXPECT_TRUE(IsReadable(coflow));
 }
 
+// Otherwise `coflow orphans prune` misses a copy that becomes an orphan a moment later.
+TEST_F(OrphanTest, EachCopyForARemovedReceiverIsAnOrphanAtOnce) {
+  for (const bool is_mirrored_first : {true, false}) {
+    StartWithOptions({});
+    for (int count = 0; count < 300; ++count) StoreFlows(1, 10);
+    cluster->RunFor(2s);
+    LoseHost(0);
+    if (is_mirrored_first) cluster->RunFor(20s);
+    cluster->SetMembers({0}, false);
+    cluster->RunFor(5ms);
+    EXPECT_TRUE(cluster->RunUntil([&] {
+      const NodeMetrics metrics = cluster->SumMetrics();
+      return metrics.held_copies >= 600 || metrics.orphaned_flows != metrics.held_copies;
+    }));
+    EXPECT_GE(cluster->SumMetrics().orphaned_flows, 600);
+  }
+}
+
 TEST_F(OrphanTest, ReceiverThatReturnsLongAfterItsRemovalErasesNothing) {
   const Coflow coflow = StoreFlows(1, kFlowBytes);
   cluster->RunFor(5s);

@@ -74,6 +74,26 @@ void CopyStore::ApplyRemoval(CoflowKey key, HostId receiver) {
   }
 }
 
+void CopyStore::HandleMembership() {
+  removal_cursor_ = {};
+  if (!services_.options.membership->removed_hosts.empty()) ApplyRemovalSlice();
+}
+
+void CopyStore::ApplyRemovalSlice() {
+  const std::set<HostId>& removed_hosts = services_.options.membership->removed_hosts;
+  size_t count = 0;
+  for (auto host = removed_hosts.lower_bound(removal_cursor_.first); host != removed_hosts.end();
+       ++host) {
+    removal_cursor_ = std::max(removal_cursor_, {*host, 0});
+    for (auto entry = keys_by_receiver_.lower_bound(removal_cursor_);
+         entry != keys_by_receiver_.end() && entry->first == *host; ++entry) {
+      removal_cursor_ = *entry;
+      if (++count > kSliceSize / 4) return removal_timer_.Set(services_.now + kSliceInterval);
+      if (!is_sending_(entry->second)) ApplyRemoval(entry->second, *host);
+    }
+  }
+}
+
 void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame) {
   const auto idle = idle_sets_.find(receiver);
   // The positions of a heartbeat were chosen for one incarnation.

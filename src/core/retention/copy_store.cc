@@ -179,6 +179,8 @@ void CopyStore::AddCopy(CoflowKey key, CopyRecord record, Group group, PayloadRe
   payload = log_.AppendRecord(group, record, std::move(payload));
   InsertCopy(key, record,
              {record.attempt.size, std::move(payload), group.key, store.GetAppendedSequence()});
+  if (services_.options.membership->IsRemoved(record.receiver) && !is_sending_(key))
+    ApplyRemoval(key, record.receiver);
 }
 
 CopyState CopyStore::GetState(const CopyId& id) {

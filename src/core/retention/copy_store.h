@@ -90,6 +90,8 @@ class CopyStore {
   void HandleFirstContact(HostId peer) {
     if (idle_sets_.contains(peer)) SendHeldCopies(peer);
   }
+  // Starts to make orphans of the copies for the receivers in removed_host_ids.
+  void HandleMembership();
   void EraseCopy(const CopyId& id);
   // Erases the copies of all attempts of the flow.
   void EraseFlow(CoflowKey key, HostId receiver, FlowId flow_id);
@@ -217,6 +219,7 @@ class CopyStore {
   bool ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame);
   // Makes the copies orphans while their receiver is in removed_host_ids.
   void ApplyRemoval(CoflowKey key, HostId receiver);
+  void ApplyRemovalSlice();
   void SendHeartbeat();
   void SendHeldCopies(HostId receiver);
 
@@ -257,6 +260,8 @@ class CopyStore {
   std::map<HostId, IdleSets> idle_sets_;
   HostId next_receiver_ = 0;
   Timer heartbeat_timer_;
+  std::pair<HostId, CoflowKey> removal_cursor_;  // In `keys_by_receiver_`.
+  Timer removal_timer_{services_.timers, [this] { ApplyRemovalSlice(); }};
 };
 
 }  // namespace coflow

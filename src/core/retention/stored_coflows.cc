@@ -256,6 +256,7 @@ void StoredCoflows::HandleMembership() {
   search_.HandleMembership();
   sender_.HandleMembership();
   copy_sender_.HandleMembership();
+  copies_.HandleMembership();
   mirror_.HandleMembership();
   handover_.HandleMembership();
   loss_reporter_.HandleMembership();
