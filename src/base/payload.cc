@@ -71,6 +71,12 @@ Result<PayloadRef> MakeResident(PayloadRef payload) {
 
 uint64_t ComputeChecksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+Result<> ReadBytes(Bytes source, uint64_t offset, MutableBytes destination) {
+  return CheckPayloadRange(offset, destination.size(), source.size()).map([&] {
+    CopyBytes(source.subspan(offset, destination.size()), destination.data());
+  });
+}
+
 MemoryPayload::MemoryPayload(size_t size)
     : bytes_(static_cast<std::byte*>(
           IsPageAligned(size) ? operator new(size, kPageAlignment) : operator new(size))),
@@ -105,9 +111,7 @@ std::shared_ptr<MemoryPayload> MemoryPayload::Copy(Bytes bytes) {
 }
 
 Result<> MemoryPayload::Read(uint64_t offset, MutableBytes destination) const {
-  return CheckPayloadRange(offset, destination.size(), size_).map([&] {
-    std::copy_n(bytes_ + offset, destination.size(), destination.data());
-  });
+  return ReadBytes(GetResidentBytes(), offset, destination);
 }
 
 }  // namespace coflow

@@ -26,6 +26,9 @@ inline std::byte* CopyBytes(Bytes source, std::byte* destination) {
 // The end-to-end checksum of a flow: XXH3, 64 bits, seed 0.
 uint64_t ComputeChecksum(Bytes bytes);
 
+// Payload::Read for a payload whose bytes are `source`.
+Result<> ReadBytes(Bytes source, uint64_t offset, MutableBytes destination);
+
 struct FileRegion {
   int descriptor = -1;  // Valid while the payload lives.
   uint64_t offset = 0;

@@ -48,8 +48,7 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
                history_->GetHandlerTime(), ack_delay_),
       cost_(request_, table_.GetSize()),
-      timer_(services_.timers, [this] { HandleTimeout(); }),
-      arena_(table_.GetSize()) {
+      timer_(services_.timers, [this] { HandleTimeout(); }) {
   writer_.SetCost(cost_.Get());
   writer_.SetDelays(resources.model.delays, ack_delay_);
   resources.model.retry_budget.AddRequests(table_.GetSize());
@@ -186,24 +185,42 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
     table_.ReleaseReservation(*shard, peer != services_.options.host);
     if (ComputeChecksum(frame.payload) != frame.checksum) return DiscardCorruptReply(*shard);
     AddWholeFlow(frame.size);
-    return AddResult(*shard, peer, frame.checksum,
-                     arena_.Copy(frame.payload, GetUnannouncedCount()));
+    ReplyArena::Buffer buffer = receivers_.arena.Allocate(frame.size, GetUnannouncedCount());
+    CopyBytes(frame.payload, buffer.bytes.data());
+    return AddResult(*shard, peer, frame.checksum, std::move(buffer.payload));
   }
   const uint64_t granted_size = frame.size - frame.ungranted_size;
   table_.ExtendReservation(*shard, ComputeReplyWork(services_, granted_size));
-  shard->receiver =
-      std::make_unique<MessageReceiver>(static_cast<InboundGroup&>(*this), shard->index, frame.size,
-                                        frame.checksum, peer, granted_size);
+  if (receivers_.direct_count == 0) overdue_time_ = ComputeOverdueTime(*shard);
+  const bool is_direct = shard->receiver.emplace(receivers_, peer, frame).IsDirect();
   if (GetStatus() > frame.status && GetStatus() == Status::kDemoted && frame.ungranted_size > 0) {
     writer_.SendStatus({{{peer, shard->index}}}, Status::kDemoted);
   }
   AcceptData(*shard, 0, frame.payload);
-  if (!shard->HasResult()) monitor_.RecordRequests();
+  if (!is_direct && !shard->HasResult()) monitor_.RecordRequests();
+}
+
+Time Gather::ComputeOverdueTime(const Shard& shard) const {
+  return shard.announcement_time +
+         resources_.ports.GetTransmitter().GetRtt().GetRetransmissionTimeout();
+}
+
+void Gather::StartOverdueTransfers() {
+  overdue_time_ = kNever;
+  for (Shard& shard : table_.GetShards()) {
+    if (!shard.receiver || !shard.receiver->IsDirect()) continue;
+    if (const Time time = ComputeOverdueTime(shard); time > services_.now) {
+      overdue_time_ = std::min(overdue_time_, time);
+    } else {
+      shard.receiver->StartTransfer();
+    }
+  }
+  UpdateDemand();
 }
 
 bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame) {
   if (shard.receiver) {
-    const HostId sender = shard.receiver->GetTransfer().GetSender();
+    const HostId sender = shard.receiver->GetSender();
     if (peer == sender && frame.checksum == shard.receiver->GetChecksum()) {
       shard.EndSilence();
       AcceptData(shard, 0, frame.payload);
@@ -237,7 +254,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
 
 void Gather::HandleData(HostId peer, const DataFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.flow_id, peer);
-  if (shard != nullptr && shard->receiver && shard->receiver->GetTransfer().GetSender() == peer) {
+  if (shard != nullptr && shard->receiver && shard->receiver->GetSender() == peer) {
     AcceptData(*shard, frame.offset, frame.payload);
   } else if (shard != nullptr && shard->host == peer) {
     monitor_.HandleLostAnnouncement(*shard);
@@ -246,22 +263,22 @@ void Gather::HandleData(HostId peer, const DataFrame& frame) {
 }
 
 void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
-  InboundTransfer& transfer = shard.receiver->GetTransfer();
-  if (transfer.AcceptData(offset, bytes) > 0) {
+  ReplyReceiver& receiver = *shard.receiver;
+  if (receiver.AcceptData(offset, bytes) > 0) {
     shard.progress_stage = FlowStage::kTransferring;
     shard.progress_time = services_.now;
     shard.EndSilence();
   }
-  shard.host = transfer.GetSender();
+  shard.host = receiver.GetSender();
   shard.wait_time = std::max(shard.wait_time, services_.now);
   if (shard.reservation != PortWork{}) {
-    const uint64_t awaited_size = transfer.WasGranted() ? 0 : transfer.GetOutstandingSize();
+    const uint64_t awaited_size = receiver.WasGranted() ? 0 : receiver.GetOutstandingSize();
     table_.ReleaseReservation(shard, shard.host != services_.options.host,
                               ComputePayloadWork(services_, awaited_size));
   }
-  if (transfer.IsReceived()) {
+  if (receiver.IsReceived()) {
     monitor_.RecordTransfer(shard);
-    PayloadRef reply = shard.receiver->TakeVerifiedMessage();
+    PayloadRef reply = receiver.TakeVerifiedReply();
     // A repeated request runs an evicted call again, and a DataFrame does not name its run.
     const bool may_mix_runs =
         shard.is_hedged || shard.request_count > 1 + std::popcount(shard.failed_replicas);
@@ -278,11 +295,13 @@ void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
     }
     if (!reply) return DiscardCorruptReply(shard);
     AddResult(shard, shard.host, shard.receiver->GetChecksum(), std::move(reply));
-  } else if (shard.state != ShardState::kReceiving) {
+    return;
+  }
+  UpdateDemand();
+  if (shard.state != ShardState::kReceiving) {
     // The monitor has no check scheduled for a shard whose retry is queued.
     if (shard.state == ShardState::kRetrying) monitor_.RecordRequests();
     table_.SetState(shard, ShardState::kReceiving);
-    UpdateDemand();
     RequestPoll();
   }
 }
@@ -312,8 +331,7 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   }
   shard->last_error =
       std::make_unique<Error>(Error{frame.error_code, std::string(AsText(frame.error_message))});
-  if (shard->receiver && shard->receiver->GetTransfer().GetSender() == peer)
-    shard->receiver.reset();
+  if (shard->receiver && shard->receiver->GetSender() == peer) shard->receiver.reset();
   if (switcher_.TryFailOver(*shard, peer, frame)) return UpdateDemand();
   AddResult(*shard, peer, 0, tl::unexpected(*shard->last_error));
 }
@@ -336,6 +354,7 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   } else {
     switcher_.HandleError(shard, host);
   }
+  if (progress_.results.empty()) progress_.results.reserve(result_batch_size_);
   progress_.results.push_back({shard.index, host, checksum, std::move(result)});
   UpdateDemand();
   RequestPoll();
@@ -516,11 +535,12 @@ void Gather::HandleTimeout() {
   if (GetStatus() != Status::kDemoted && now >= scheduler_.ComputeReleaseTime()) {
     scheduler_.ReleaseHeldRequests();
   }
+  if (receivers_.direct_count > 0 && now >= overdue_time_) StartOverdueTransfers();
   if (now < monitor_.GetCheckTime()) return;
   monitor_.CheckShards();
   if (services_.memory.HasUnreservedRoom()) return;
   for (Shard& shard : table_.GetShards()) {
-    if (shard.receiver) shard.receiver->GetTransfer().FreeBuffersIfStalled();
+    if (shard.receiver) shard.receiver->FreeBuffersIfStalled();
   }
 }
 
@@ -549,6 +569,7 @@ bool Gather::Poll() {
     RecordOutcome();
   }
   if (progress_.update || !progress_.results.empty()) {
+    result_batch_size_ = std::max(result_batch_size_, progress_.results.size());
     services_.environment.SendReply(handle_, std::exchange(progress_, {}));
   }
   if (phase_ == Phase::kEnded) return false;
@@ -558,6 +579,7 @@ bool Gather::Poll() {
     UpdateSendersIfDue();
     if (!paused_calls_.empty() && !IsPaused()) NotifyPausedSenders();
     timeout = std::min({timeout, monitor_.GetCheckTime(), ComputeRenewalTime()});
+    if (receivers_.direct_count > 0) timeout = std::min(timeout, overdue_time_);
     if (GetStatus() != Status::kDemoted)
       timeout = std::min(timeout, scheduler_.ComputeReleaseTime());
     if (const Time grant_time = scheduler_.GetNextGrantTime(); grant_time > services_.now) {

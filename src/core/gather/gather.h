@@ -8,7 +8,6 @@
 #include "core/gather/call.h"
 #include "core/gather/cost_estimate.h"
 #include "core/gather/gather_shedding.h"
-#include "core/gather/reply_arena.h"
 #include "core/gather/shard_monitor.h"
 
 namespace coflow {
@@ -117,6 +116,8 @@ class Gather final : private InboundGroup {
   // Returns false if the announcement repeats, or loses to, a reply that is being received.
   bool AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame);
   void AcceptData(Shard& shard, uint64_t offset, Bytes bytes);
+  [[nodiscard]] Time ComputeOverdueTime(const Shard& shard) const;
+  void StartOverdueTransfers();
   void DiscardCorruptReply(Shard& shard);
   void AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result);
   // Returns false if the gather cannot do without the shard.
@@ -132,6 +133,7 @@ class Gather final : private InboundGroup {
   NodeServices& services_;
   const RequestHandle handle_;
   const Query query_;
+  ReplyReceivers receivers_{services_, *this};
   ShardTable table_;
   const GatherRequest request_;  // Without its shards.
   const std::shared_ptr<ServiceHistory> history_;
@@ -152,8 +154,9 @@ class Gather final : private InboundGroup {
   std::optional<DemotionCause> demotion_cause_;
   bool is_parent_demoted_ = false;  // Its delays then say nothing about the load.
   bool is_poll_due_ = false;
-  GatherProgress progress_;  // Not yet reported.
-  ReplyArena arena_;
+  GatherProgress progress_;                                     // Not yet reported.
+  size_t result_batch_size_ = std::min(table_.GetSize(), 16U);  // The most that one has had.
+  Time overdue_time_ = kNever;  // No direct reply needs a transfer before it; see ReplyReceiver.
   absl::btree_set<std::pair<HostId, uint16_t>> paused_calls_;  // See RecordPauseNotice.
 
   uint32_t dropped_count_ = 0;

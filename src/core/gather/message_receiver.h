@@ -14,7 +14,6 @@ class MessageReceiver {
   // Requires a received transfer. Returns null if the bytes do not have the announced checksum.
   PayloadRef TakeVerifiedMessage();
 
-  [[nodiscard]] uint64_t GetChecksum() const { return checksum_; }
   [[nodiscard]] bool IsStalled() const {
     return transfer_.GetState() == InboundTransferState::kStalled;
   }

@@ -5,8 +5,8 @@
 #include <bit>
 #include <utility>
 
-#include "core/gather/message_receiver.h"
 #include "core/gather/replica_selector.h"
+#include "core/gather/reply_receiver.h"
 #include "core/outcome_record.h"
 
 namespace coflow {
@@ -32,9 +32,7 @@ constexpr bool IsValidTransition(ShardState from, ShardState to) {
 struct Shard {
   [[nodiscard]] bool HasResult() const { return state >= ShardState::kDelivered; }
   // The reply that is being received is that of `host`, and not of an earlier replica.
-  [[nodiscard]] bool IsAnnounced() const {
-    return receiver && receiver->GetTransfer().GetSender() == host;
-  }
+  [[nodiscard]] bool IsAnnounced() const { return receiver && receiver->GetSender() == host; }
 
   [[nodiscard]] bool IsAwaitingResponse() const {
     return state >= ShardState::kAwaited && state != ShardState::kRetrying && !HasResult();
@@ -109,7 +107,7 @@ struct Shard {
   uint64_t failed_checksum = 0;  // Of the last `mixed_reply_count` replies.
   Duration optional_wait{};      // See ReplyFrame.
   Duration handler_time{};
-  std::unique_ptr<MessageReceiver> receiver;
+  std::optional<ReplyReceiver> receiver;
   // These three are only for `coflow explain`.
   HostId progress_host = kUnknownHost;  // The last replica that reported progress.
   FlowStage progress_stage = FlowStage::kNoResponse;

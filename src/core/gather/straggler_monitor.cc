@@ -45,11 +45,11 @@ bool StragglerMonitor::RecordAnnouncement(const Shard& shard, HostId host) {
 
 void StragglerMonitor::RecordTransfer(const Shard& shard) {
   transfer_time_ += services_.now - shard.announcement_time;
-  transfer_size_ += shard.receiver->GetTransfer().GetSize();
+  transfer_size_ += shard.receiver->GetSize();
 }
 
 Time StragglerMonitor::ComputeSlowTransferTime(const Shard& shard) const {
-  const InboundTransfer& transfer = shard.receiver->GetTransfer();
+  const ReplyReceiver& transfer = *shard.receiver;
   if (transfer.GetOutstandingSize() == 0 || timer_.AreRepliesQueued() ||
       2 * table_.GetCount(ShardState::kDelivered) < table_.GetSize()) {
     return kNever;

@@ -94,18 +94,16 @@ void IngressPort::NoteDatagram(HostId sender, size_t plaintext_size) {
       is_behind ? services_.now + kPortTuning.ingress.socket_drain_time : Time::min();
   capacity_.NoteSocketDelay();
   capacity_.NoteDatagrams({plaintext_size + kDatagramOverheadBytes, 1});
-  const Duration time = GetPacingTime({plaintext_size + kDatagramOverheadBytes, 1});
   fabric_.NoteDatagram(sender, plaintext_size + kDatagramOverheadBytes);
-  unscheduled_time_ += time;
-  arrival_clock_ += time;
+  arrived_work_ += {plaintext_size + kDatagramOverheadBytes, 1};
 }
 
 void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size) {
   const uint64_t charged_size = std::min(size, charge.size);
   Uncharge(charge, charged_size);
   planner_.RecordProgress();
-  if (sender == services_.options.host) return;
-  unscheduled_time_ -= GetPayloadTime(charged_size);
+  if (sender != services_.options.host)
+    scheduled_work_ += ComputePayloadWork(services_, charged_size);
 }
 
 // A bulk flow always has bytes outstanding, so a port with nothing else samples it all the same.
@@ -123,7 +121,10 @@ void IngressPort::AddRttSample(Duration sample, bool is_bulk) {
 
 void IngressPort::UpdatePacer() {
   const Time now = services_.now;
-  const Duration unscheduled_time = std::exchange(unscheduled_time_, {});
+  const Duration arrived_time = GetPacingTime(std::exchange(arrived_work_, {}));
+  const Duration unscheduled_time =
+      arrived_time - GetPacingTime(std::exchange(scheduled_work_, {}));
+  arrival_clock_ += arrived_time;
   const Time latest_time = now + GetByteTime(services_.options.port_buffer_bytes);
   // The backlog can have been charged at a far lower rate than the present one.
   if (port_idle_time_ > latest_time) {
@@ -306,7 +307,7 @@ Duration IngressPort::Reserve(PortWork work) {
 void IngressPort::ReleaseReservation(PortWork work, bool has_arrived) {
   COFLOW_CHECK(reserved_work_.Covers(work));
   reserved_work_ -= work;
-  if (has_arrived) unscheduled_time_ -= GetPacingTime(work);
+  if (has_arrived) scheduled_work_ += work;
   planner_.RecordProgress();
 }
 

@@ -147,8 +147,10 @@ class IngressPort {
   uint64_t foreground_size_ = 0;
   uint64_t background_size_ = 0;
   PortWork reserved_work_;
-  Duration unscheduled_time_{};  // Arrived since the last Poll, beyond the charged grants.
-  uint64_t granted_bytes_ = 0;   // The total of all grants and reservations.
+  // What has arrived since the last Poll, and the grants and reservations that it has ended.
+  PortWork arrived_work_;
+  PortWork scheduled_work_;
+  uint64_t granted_bytes_ = 0;  // The total of all grants and reservations.
   Limits limits_;
   // The min-heap of ServeDemands: a lower bound of a demand's next flow order, and its index.
   std::vector<std::pair<int64_t, size_t>> turns_;

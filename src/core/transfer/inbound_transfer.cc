@@ -232,6 +232,13 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   return new_size;
 }
 
+void InboundTransfer::AcceptPrefix(Bytes bytes, Time data_time) {
+  AcceptData(0, bytes);
+  if (GetOutstandingSize() == 0) return;
+  data_time_ = advance_time_ = data_time;
+  retry_.Start(sender_, Duration::zero(), Urgency::kUrgent);
+}
+
 // The sender's port is busy or throttled, so the next probe waits for a multiple of the time that
 // the bytes have waited. The other flows of the coflow probably wait as long.
 void InboundTransfer::HandleSenderQueue() {

@@ -44,6 +44,9 @@ class InboundTransfer {
   // were new; bytes that were not granted are ignored. No `bytes` at a positive `offset` mean that
   // the sender has not yet sent the bytes before it.
   uint64_t AcceptData(uint64_t offset, Bytes bytes);
+  // Takes the first bytes, which the owner has collected itself until `data_time`, right after
+  // Start. It then checks for a stall at once.
+  void AcceptPrefix(Bytes bytes, Time data_time);
   // The next bytes in order, or null until they are complete. A flow of 1 to kMaxLoggedFlowBytes
   // bytes is one chunk.
   PayloadRef TakeChunk();
