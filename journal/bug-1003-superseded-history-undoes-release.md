@@ -17,9 +17,10 @@ heard of the recovery. `Read` delivers the released flow with the status `comple
 **Cause.** `recover` stores its set on half of the registrars, and a new directory asks more than half of them. The two groups overlap only while the listed
 hosts and their disks stay the same. In the third order no host has any evidence.
 
-**Fix.** The set records the [registrars](registrars.md) with their directories, so neither the cluster file nor an emptied disk changes who must respond. Each order now ends in
-`unavailable`, which names the missing hosts and `coflow recover`. The same holds if the old voters were only partitioned.
+**Fix.** The set records the [registrars](registrars.md) with their directories, so neither the cluster file nor an emptied disk changes who must respond. In the first order `recover` now refuses.
+The others end in `unavailable`, which names the missing hosts and `coflow recover`. The same holds if the old voters were only partitioned.
 
-**Limit.** A `recover` that lacks half of the registrars needs them in `removed_host_ids`. If it needed that for two or more, or reached none, and they return with their directories, no host may have any evidence. The fault model states that.
+**Limit.** A `recover` that lacks half of the registrars needs them in `removed_host_ids`, and its error says to erase their directories before they start again. If they return with them, the `Read` still fails
+provided that they were really down and the recovery lacked only one registrar, as in the first order. Otherwise no host may have any evidence. The fault model states that.
 
 **Tests.** `SupersededHistoryTest`. Script: `history/superseded_history_undoes_release`, which runs the three orders with voters that are down and with partitioned ones.

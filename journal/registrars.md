@@ -20,25 +20,30 @@ or `recover` must reach some of those hosts, or an operator asserts that they ar
 | Go on without evidence, and quarantine the inherited flows until it arrives | Not built. The host would write to a history that may be superseded, and `recover` later discards one of the two. Waiting also ends by itself, and needs no second kind of quarantine. |
 | The seven voters are the registrars | Not built. A recovery is needed when four are lost, so it could tell only three. A new directory could then miss two, which fails for 2.6% of the hosts with a tenth of the fleet down (binomial). |
 | Recorded registrars that only the owner changes | Built first. It broke the promise that any sequence of losses is survived: while an owner was away, its list wore out. The `membership` campaign needed an operator in most seeds. |
-| **Recorded registrars that a deputy also changes, while more than half respond** | Chosen. With 13, a new directory waits for 0.09% of the hosts with a tenth down (binomial), and for none if one of three zones is. |
+| **Recorded registrars that a deputy also changes, while more than half respond** | Chosen. With 13, a new directory waits for 0.01% of the hosts with a tenth down (binomial), and for none if one of three zones is. |
 
 Thirteen is what fits a path MTU of 576 bytes twice, in a joint set, with 28 bits of each directory id.
 
 ## The margin
 
 The proof needs only that a new directory misses fewer registrars than a recovery tells. But the manual has operators list lost hosts in `removed_host_ids`, which a recovery counts as told, and K1003's first order
-brings such hosts back. So a new directory may miss one fewer. A deputy applies that margin only to registrars that neither it nor its predecessor has heard: those may be with the owner behind a partition, while one that
-fails later is an ordinary loss.
+brings such hosts back. So in some cases a new directory may miss one fewer.
+
+| When the margin applies | Result |
+|---|---|
+| Always, except for registrars that the deputy or its predecessor has heard | It also covered declared hosts that were only partitioned. But a lost disk in a cluster of four or five then waited for any other recent loss. Six directed tests needed more hosts or `recover`, and 12 campaign seeds needed an operator after single faults, 6 of them in `standard`. It was a wrong guess that those would have shown in 1,800 seeds. |
+| **Only if every responding host has restarted since a coordinator last ruled out a recovery** | Chosen. Those tests have their earlier form again, and those seeds pass. It takes one flag in memory, which the ballots spread. |
+
+One of those seeds had another cause: a deputy resigned because a registrar that was no voter had heard the lost coordinator a little later than the witnesses. Only voters now keep a deputy out.
 
 ## The price
 
-- In a cluster of four or five hosts, a new directory waits for any host that went down at about the same time as its own. Three tests that lost a disk within 10 s of another host needed a sixth host or `recover`.
 - `recover` no longer accepts hosts that are merely missing from the cluster file.
 - An owner sends heartbeats to 13 hosts instead of 7, and each host stores 13 sets.
 
 ## What remains
 
-- Hosts that return from `removed_host_ids` with their directories, beyond the margin. The fault model states that.
-- A `recover` on a new directory can know only an outdated list, if the owner had replaced most of it and only those former registrars respond. It must also reach half of the nearest listed hosts, which makes that unlikely but proves nothing.
+- Hosts that return from `removed_host_ids` with their directories, beyond the margin, or that kept running behind a partition. The fault model states that.
+- A `recover` on a new directory can know only an outdated list, if the owner had replaced most of it and only those former registrars respond. It must also reach half of its first 13 candidates, which makes that unlikely but proves nothing.
   A wrong answer then needs a second loss of that disk while all of them are silent again.
 - A `recover` that finds a joint set or two histories needs responses from half of each list, but waits for the syncs of only one.

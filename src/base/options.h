@@ -142,6 +142,9 @@ struct NodeOptions {
 
   // Only the simulator clears this, to measure what shedding gains; see journal/shedding.md.
   bool is_shedding_enabled = true;
+  // Only simulations clear this, so that a test can name a host's voters: the next ids. Hosts with
+  // consecutive ids then fail together; see journal/voter-placement.md.
+  bool is_hash_order_enabled = true;
 
   HandshakeOptions handshake;
   TransportOptions transport;

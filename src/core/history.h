@@ -32,6 +32,9 @@ struct HistoryStatus {
   // Some of the hosts that are silent, or have another data directory than the witness set names.
   std::vector<HostId> missing_hosts;
   std::string message;  // The cause and the remedy; empty for kReady.
+  // The voters of the newest witness set that the host knows. Only Node sets these.
+  std::vector<HostId> witnesses;
+  std::vector<HostId> spares;
 };
 
 struct RecoverySummary {

@@ -104,7 +104,9 @@ nlohmann::json PruneOrphans(Node& node, const nlohmann::json& arguments) {
 nlohmann::json DescribeHistory(const HistoryStatus& status) {
   return {{"state", GetHistoryStateName(status.state)},
           {"message", status.message},
-          {"missing_hosts", status.missing_hosts}};
+          {"missing_hosts", status.missing_hosts},
+          {"witnesses", status.witnesses},
+          {"spares", status.spares}};
 }
 
 std::optional<std::string> FindHistoryProblem(const HistoryStatus& status) {

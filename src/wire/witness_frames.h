@@ -188,7 +188,6 @@ struct WitnessSet {
       codec.Require(voters->directories.size() <= 1 + kWitnessCount + kSpareCount);
     }
   }
-  // These are the last fields of a message.
   template <typename Codec>
   void SerializeRegistrars(Codec& codec) {
     if (!Codec::kIsDecoder && !HasRegistrars()) return;
@@ -226,6 +225,7 @@ struct WitnessOpenFrame {
   bool reserved_flag = false;  // Only earlier releases use the reserved fields.
   // The host is draining, but without it the set would have fewer than two directories.
   bool is_irreplaceable = false;
+  bool is_uninterrupted = false;  // Of the coordinator; see core/replication/registrars.h.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -235,6 +235,7 @@ struct WitnessOpenFrame {
     SerializeTrailingFields(codec, witnesses.superseded);
     witnesses.SerializeDirectories(codec);
     witnesses.SerializeRegistrars(codec);
+    if (witnesses.HasRegistrars()) SerializeTrailingFields(codec, is_uninterrupted);
   }
 };
 
@@ -255,8 +256,9 @@ struct WitnessStateFrame {
   bool may_erase_facts = false;
   // The highest epoch of a fact of this replica, if that is above the watermark's; otherwise 0.
   uint64_t fact_epoch = 0;
-  DirectoryId directory_id = 0;  // See FactTable::GetDirectoryId.
-  bool is_leaving = false;       // The drain waits for nothing but its removal from the sets.
+  DirectoryId directory_id = 0;   // See FactTable::GetDirectoryId.
+  bool is_leaving = false;        // The drain waits for nothing but its removal from the sets.
+  bool is_uninterrupted = false;  // This incarnation has stored a WitnessOpenFrame with that flag.
   std::array<bool, 2> reserved_flags{};
   std::vector<HostId> reserved_hosts;
 
@@ -273,6 +275,7 @@ struct WitnessStateFrame {
     SerializeTrailingFields(codec, Fixed64{directory_id});
     witnesses.SerializeDirectories(codec);
     witnesses.SerializeRegistrars(codec);
+    if (witnesses.HasRegistrars()) SerializeTrailingFields(codec, is_uninterrupted);
   }
 };
 

@@ -103,9 +103,9 @@ TEST(HandshakePacerTest, UnansweredHandshakesDelayLaterOnes) {
   std::set<HostId> peers;
   for (const SimulatedDatagram& datagram : node.GetDatagrams()) peers.insert(datagram.destination);
   const HandshakeOptions options;
-  constexpr size_t kWitnessCount = 3;
   EXPECT_GE(peers.size(), options.burst_size + options.window_size);
-  EXPECT_LE(peers.size(), options.burst_size + options.window_size + 2 * kWitnessCount);
+  // The search for the witness set has its own first hosts, and its own window.
+  EXPECT_LE(peers.size(), options.burst_size + 2 * options.window_size + kRegistrarCount);
 }
 
 TEST(ReplayWindowTest, AcceptsEachNumberOnceInAnyOrder) {

@@ -22,7 +22,12 @@ class ScenarioTest : public testing::Test {
     std::vector<Log> sends;
   };
 
+  // A host's voters are the next ids, so that a test can name them.
   void Start(SimulatedClusterOptions options) {
+    options.node.is_hash_order_enabled = false;
+    StartInHashOrder(std::move(options));
+  }
+  void StartInHashOrder(SimulatedClusterOptions options) {
     cluster = std::make_unique<SimulatedCluster>(std::move(options));
   }
   void SetUp() override { Start({.host_count = 8}); }

@@ -32,17 +32,17 @@ TEST_F(QuorumTest, SendAfterACommittedMoveWaitsForTheCommitOfAnother) {
 TEST_F(QuorumTest, FlowIsNotLostWhileItsHolderRunsWithoutItsDataDirectory) {
   for (const bool is_copy_lost : {false, true}) {
     SCOPED_TRACE(is_copy_lost);
-    StartCluster(8);
+    StartCluster(6);
     const Coflow coflow = StoreCoflow();
     cluster->RunFor(2s);
-    for (const HostId host : {6, 7}) {
+    for (const HostId host : {4, 5}) {
       GetHost(host).SetStoreKind(StoreKind::kNone);
       Restart(host);
     }
     Restart(0, /*wipe_disk=*/true);
     for (const Duration delay : {1s, 60s}) {
       cluster->RunFor(delay);
-      ExpectUnavailableRead(coflow, "host 7, which may have a copy");
+      ExpectUnavailableRead(coflow, "host 5, which may have a copy");
     }
     EXPECT_EQ(GetHost(0).GetMetrics().flows_lost, 0U);
     GetHost(sender).SetStoreKind(StoreKind::kDisk);

@@ -43,7 +43,7 @@ TEST_F(LaggingWitnessTest, FormerWitnessThatDiscardedItsReplicaGetsANewSession) 
 // K1061. Two witnesses return to backups that have the flow, so no deputy has a quorum.
 TEST_F(QuorumTest, SetOfAnOmittedHostLagsOnlyIfAWitnessWithAVoteHasItsFlows) {
   for (const bool has_drained : {true, false}) {
-    StartCluster(7);
+    SetUp();
     const Coflow coflow = StoreCoflow();
     cluster->RunFor(5s);
     const Snapshots backups = TakeSnapshots({1, 2});

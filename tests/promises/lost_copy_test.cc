@@ -100,7 +100,7 @@ TEST_F(LostCopyTest, FirstCopiesOfLocalFlowsDoNotDelayARepair) {
   LoseDisk(kHolderHost);
   WaitForRepair(kReceiverHost, 15s);
   ASSERT_FALSE(bulk.watch->is_finished);
-  ExpectFlowsAfterRecovery();
+  ExpectFlowsAfterDiskLoss(kReceiverHost);
 }
 
 TEST_F(LostCopyTest, BlobThatCannotBeOpenedIsRebuilt) {

@@ -314,7 +314,7 @@ TEST_F(QuorumTest, ReleaseIsNotErasedBeforeTheCatchUp) {
 TEST_F(QuorumTest, UnreadableFactIsFetchedAgain) {
   for (const HostId host : {0, 1}) {
     SCOPED_TRACE(host);
-    StartCluster(6);
+    StartCluster(5);
     const Coflow coflow = StoreCoflow();
     cluster->RunFor(10s);
     StoreCoflow();

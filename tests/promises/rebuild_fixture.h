@@ -35,15 +35,6 @@ class RebuildFixture : public ScenarioTest {
     }
     EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), stored.flows.size());
   }
-  // The receiver loses its disk while too many of its registrars are down.
-  void ExpectFlowsAfterRecovery() {
-    Restart(kReceiverHost, /*wipe_disk=*/true);
-    const Log read = GetHost(kReceiverHost).Submit(ReadRequest{stored.spec});
-    ASSERT_EQ(GetError(read), ErrorCode::kUnavailable);
-    EXPECT_THAT(read->GetLast<Error>()->message, testing::HasSubstr("cannot rule out an earlier"));
-    ASSERT_TRUE(RecoverHistory(kReceiverHost, /*assume_current=*/true));
-    EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), stored.flows.size());
-  }
   // As `coflow metrics` reports it.
   uint64_t CountUnrepairedFlows(HostId host) {
     GetHost(host).ConfirmPeers();

@@ -76,7 +76,7 @@ TEST_F(RebuildTest, AnotherHostTakesTheCopyIfADiskFillsDuringTheTransfer) {
     WaitForRepair(kReceiverHost, 32s);
     EXPECT_GT(GetHost(kFullHost).GetMetrics().payload_bytes_received, 0);
     GetHost(kFullHost).Kill();
-    ExpectFlowsAfterRecovery();
+    ExpectFlowsAfterDiskLoss(kReceiverHost);
   }
 }
 

@@ -12,21 +12,23 @@ using testing::HasSubstr;
 // The parameter is whether the old voters keep running behind a partition, or are down.
 class SupersededHistoryTest : public QuorumTest, public testing::WithParamInterface<bool> {
  protected:
-  // Host 0 is recovered without `voters`, releases a flow, and loses its disk.
-  Coflow ReleaseAfterRecovery(size_t host_count, const std::vector<HostId>& voters) {
+  Coflow StoreCoflowAndLoseVoters(size_t host_count, const std::vector<HostId>& voters) {
     StartCluster(host_count);
     sender = 1;
     Coflow coflow = StoreCoflow();
     cluster->RunFor(3s);
     cluster->GetFabric().Partition(voters);
     if (!GetParam()) KillHosts(voters);
-    if (2 * voters.size() >= host_count) {
-      cluster->OmitMembersAt(0, voters);
-      cluster->RunFor(6s);
-      const Result<RecoverySummary> refused = RecoverHistory(0);
-      EXPECT_THAT(refused ? "" : refused.error().message, HasSubstr("removed_host_ids"));
-      cluster->OmitMembersAt(0, voters, /*is_declared=*/true);
-    }
+    return coflow;
+  }
+  void ExpectRefusedRecovery(const std::vector<HostId>& omitted_voters) {
+    cluster->OmitMembersAt(0, omitted_voters);
+    cluster->RunFor(6s);
+    const Result<RecoverySummary> refused = RecoverHistory(0);
+    EXPECT_THAT(refused ? "" : refused.error().message, HasSubstr("removed_host_ids"));
+  }
+  // Host 0 then loses its disk.
+  void ReleaseAfterRecovery(const Coflow& coflow) {
     cluster->RunFor(20s);
     Restart(0);
     const Result<RecoverySummary> summary = RecoverHistory(0);
@@ -34,7 +36,6 @@ class SupersededHistoryTest : public QuorumTest, public testing::WithParamInterf
     EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
     LoseHost(0);
     cluster->OmitMembersAt(0, {});
-    return coflow;
   }
   void KillHosts(const std::vector<HostId>& hosts) {
     for (const HostId host : hosts) GetHost(host).Kill();
@@ -55,26 +56,38 @@ class SupersededHistoryTest : public QuorumTest, public testing::WithParamInterf
 INSTANTIATE_TEST_SUITE_P(OldVoters, SupersededHistoryTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Partitioned" : "Down"; });
 
+// A declaration that hosts are gone, although they run, is outside the fault model. So with a
+// partition, these two end at the refusal of the recovery.
 TEST_P(SupersededHistoryTest, RemovedVotersReturnWhileTheOtherHostIsDown) {
-  const Coflow coflow = ReleaseAfterRecovery(5, {1, 2, 3});
+  const Coflow coflow = StoreCoflowAndLoseVoters(5, {1, 2, 3});
+  ExpectRefusedRecovery({1, 2, 3});
+  if (GetParam()) return;
+  cluster->OmitMembersAt(0, {1, 2, 3}, /*is_declared=*/true);
+  ReleaseAfterRecovery(coflow);
   KillHosts({4});
   ExpectNoDelivery(coflow, {1, 2, 3}, "host 4 does not respond");
 }
 
 TEST_P(SupersededHistoryTest, RemovedVotersReturnAfterTheOtherHostHasLostItsDisk) {
-  const Coflow coflow = ReleaseAfterRecovery(5, {1, 2, 3});
+  const Coflow coflow = StoreCoflowAndLoseVoters(5, {1, 2, 3});
+  ExpectRefusedRecovery({1, 2, 3});
+  if (GetParam()) return;
+  cluster->OmitMembersAt(0, {1, 2, 3}, /*is_declared=*/true);
+  ReleaseAfterRecovery(coflow);
   Restart(4, /*wipe_disk=*/true);
   ExpectNoDelivery(coflow, {1, 2, 3}, "host 4 has another data directory");
 }
 
 TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryAreRemoved) {
-  const Coflow coflow = ReleaseAfterRecovery(9, {1, 2, 3, 4});
+  const Coflow coflow = StoreCoflowAndLoseVoters(9, {1, 2, 3, 4});
+  ReleaseAfterRecovery(coflow);
   RemoveHosts({5, 6, 7, 8});
   ExpectNoDelivery(coflow, {1, 2, 3, 4}, "host 5 is not in the cluster file");
 }
 
 TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryLoseTheirDisks) {
-  const Coflow coflow = ReleaseAfterRecovery(9, {1, 2, 3, 4});
+  const Coflow coflow = StoreCoflowAndLoseVoters(9, {1, 2, 3, 4});
+  ReleaseAfterRecovery(coflow);
   for (const HostId host : {5, 6, 7, 8}) LoseHost(host);
   StartHosts({5, 6, 7, 8});
   ExpectNoDelivery(coflow, {1, 2, 3, 4}, "host 5 has another data directory");
@@ -96,28 +109,21 @@ TEST_F(QuorumTest, ListedHostsThatHaveNeverRunDelayNoDiskReplacement) {
   }
 }
 
-TEST_F(QuorumTest, NewDirectoryGoesOnByItselfOnceItsRegistrarReturns) {
-  StartCluster(5);
-  const Coflow coflow = StoreCoflow();
-  GetHost(3).Kill();
-  Restart(0, /*wipe_disk=*/true);
-  ExpectUnavailableRead(coflow, "host 3 does not respond");
-  StartHosts({3});
-  EXPECT_TRUE(IsReadable(coflow));
-}
-
-TEST_F(QuorumTest, HostsWithoutTheirDataDirectoriesRuleOutNoRecovery) {
-  const Coflow coflow = StoreCoflow();
-  GetHost(0).Kill();
-  for (const HostId host : {4, 5}) {
-    GetHost(host).SetStoreKind(StoreKind::kNone);
-    Restart(host);
+TEST_F(QuorumTest, NewDirectoryWaitsForOneOfFourRegistrarsOnlyIfAllOthersHaveRestarted) {
+  for (const bool is_interrupted : {false, true}) {
+    StartCluster(5);
+    const Coflow coflow = StoreCoflow();
+    for (const HostId host : {0, 3}) GetHost(host).Kill();
+    for (const HostId host : {1, 2}) Restart(host);
+    if (is_interrupted) Restart(4);
+    cluster->RunFor(60s);
+    Restart(0, /*wipe_disk=*/true);
+    if (is_interrupted) {
+      ExpectUnavailableRead(coflow, "host 3 does not respond");
+      StartHosts({3});
+    }
+    EXPECT_TRUE(IsReadable(coflow));
   }
-  Restart(0, /*wipe_disk=*/true);
-  ExpectUnavailableRead(coflow, "host 5 runs without its data directory");
-  GetHost(5).SetStoreKind(StoreKind::kDisk);
-  Restart(5);
-  EXPECT_TRUE(IsReadable(coflow));
 }
 
 // K1000.
@@ -134,7 +140,7 @@ TEST_F(QuorumTest, ReplacedDiskStopsNoneOfFourHostsWithOneDown) {
   EXPECT_TRUE(IsReadable(earlier));
 }
 
-TEST(RegistrarTest, NoTakeoverOrDeputyMissesEveryHostOfARecovery) {
+TEST(RegistrarTest, NoTakeoverMissesEveryHostOfARecovery) {
   Registrars registrars;
   for (HostId count = 1; count <= kRegistrarCount; ++count) {
     AddRegistrar(registrars, count, /*directory_id=*/count);
@@ -142,9 +148,9 @@ TEST(RegistrarTest, NoTakeoverOrDeputyMissesEveryHostOfARecovery) {
       const auto is_told = [&](const Registrar& registrar) { return registrar.host <= told_count; };
       const auto is_other = std::not_fn(is_told);
       const bool can_recover = ListRegistrarsMissingForRecovery(registrars, {}, is_told).empty();
-      EXPECT_FALSE(can_recover && ListRegistrarsMissingForTakeover(registrars, is_other).empty());
-      EXPECT_NE(can_recover, CanDeputyReplaceRegistrars(registrars, is_other,
-                                                        [](const Registrar&) { return true; }));
+      EXPECT_NE(can_recover,
+                ListRegistrarsMissingForTakeover(registrars, /*is_uninterrupted=*/true, is_other)
+                    .empty());
     }
   }
 }
@@ -166,7 +172,8 @@ TEST(RegistrarTest, LargestSetFitsTheSmallestPathMtu) {
                     {std::vector(kMaxSupersededHistoryCount, GetHistoryId(kEpoch))}},
       .watermark = kVersion,
       .clock = {1, Time(24h * 365)},
-      .fact_epoch = kEpoch};
+      .fact_epoch = kEpoch,
+      .is_uninterrupted = true};
   constexpr size_t kFrameHeaderBytes = 3;
   EXPECT_LE(kFrameHeaderBytes + Encode(frame).size(), 576 - kIpUdpBytes - kEnvelopeBytes);
 }

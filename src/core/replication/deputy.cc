@@ -16,14 +16,13 @@ bool HasLeftWithoutFlows(const Membership& membership, HostId owner, const FactT
 }
 
 Deputy::Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-               HostId owner, HostId former_deputy, FactTable& table,
-               std::function<void()> on_resigned)
+               HostId owner, FactTable& table, std::function<void()> on_resigned)
     : store_(log.GetStore()),
       host_(services.options.host),
       table_(table),
       on_resigned_(std::move(on_resigned)),
       group_(services, transmitter, peers, log, owner, table, *this) {
-  group_.Start(former_deputy);
+  group_.Start();
 }
 
 // The watermark stays, so that no old disk restores the facts. Every replica, even the owner's,

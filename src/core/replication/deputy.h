@@ -16,7 +16,7 @@ class Deputy final : private WitnessGroup::Delegate {
  public:
   // `table` is this host's replica. `on_resigned` must not destroy the deputy before it returns.
   Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-         HostId owner, HostId former_deputy, FactTable& table, std::function<void()> on_resigned);
+         HostId owner, FactTable& table, std::function<void()> on_resigned);
 
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
   [[nodiscard]] const WitnessGroup& GetWitnessGroup() const { return group_; }

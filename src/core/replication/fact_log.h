@@ -46,6 +46,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
 
   [[nodiscard]] FactTable& GetTable() { return table_; }
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
+  [[nodiscard]] const WitnessGroup& GetWitnessGroup() const { return group_; }
   // The highest watermark of the witnesses' replicas that the catch-up has merged.
   [[nodiscard]] FactVersion GetMergedWatermark() const { return merged_watermark_; }
 

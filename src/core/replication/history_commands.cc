@@ -110,13 +110,12 @@ Result<> HistoryCommands::AdvanceInitialization(const WitnessSearch& search) {
                      host, group_.Diagnose().message);
   }
   const auto has_responded = [&](HostId other) { return search.HasResponded(other); };
-  const std::vector<HostId> hosts = ListNearestHosts(*services_.options.membership, host, SIZE_MAX,
-                                                     [](HostId /*other*/) { return true; });
+  const std::vector<HostId> hosts = search.GetOrder().ListHosts(SIZE_MAX);
   // With this host, half of the others are a majority.
   if (!HasQuorum(Quorum::kWrite, hosts, has_responded) || !search.HasCandidateQuorum()) {
     return MakeError(
         ErrorCode::kUnavailable,
-        "host {} needs responses from most hosts and from most of its nearest ones; "
+        "host {} needs responses from most hosts and from half of its candidate voters; "
         "start the silent hosts (such as hosts {}), or remove them from the cluster file",
         host, fmt::join(search.ListSilentHosts(), ", "));
   }
@@ -175,15 +174,15 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
   }
   // Without its own directory, this host may have found only outdated sets.
   const Membership& membership = *services_.options.membership;
-  const std::vector<HostId> nearest_hosts =
-      ListNearestHosts(membership, host, kRegistrarCount, [](HostId /*other*/) { return true; });
-  if (!HasQuorum(Quorum::kWrite, nearest_hosts,
-                 [&](HostId other) { return search.HasResponded(other); })) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "half of the {} hosts nearest to host {} must respond; start the silent hosts "
-                     "(such as hosts {}), or {}",
-                     nearest_hosts.size(), host, fmt::join(search.ListSilentHosts(), ", "),
-                     kRemovalRemedy);
+  const std::vector<HostId> candidates = search.GetOrder().ListHosts(kRegistrarCount);
+  if (!group_.IsOwnerNamed() && !HasQuorum(Quorum::kWrite, candidates, [&](HostId other) {
+        return search.HasResponded(other);
+      })) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "half of the first {} candidate voters of host {} must respond; start the silent hosts "
+        "(such as hosts {}), or {}",
+        candidates.size(), host, fmt::join(search.ListSilentHosts(), ", "), kRemovalRemedy);
   }
   if (search.ChooseFirstVoters().witnesses.empty() && !services_.options.allow_single_copy)
     return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));

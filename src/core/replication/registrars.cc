@@ -44,18 +44,12 @@ std::vector<HostId> ListRegistrarsMissingForRecovery(const Registrars& registrar
 }
 
 std::vector<HostId> ListRegistrarsMissingForTakeover(const Registrars& registrars,
+                                                     bool is_uninterrupted,
                                                      RegistrarPredicate predicate) {
-  constexpr size_t kMarginHostCount = 1;
+  const size_t margin = is_uninterrupted ? 0 : 1;
   std::vector<HostId> hosts = ListMissingHosts(registrars, predicate);
-  if (hosts.size() + kMarginHostCount < GetRecoveryQuorumSize(registrars)) hosts.clear();
+  if (hosts.size() + margin < GetRecoveryQuorumSize(registrars)) hosts.clear();
   return hosts;
-}
-
-bool CanDeputyReplaceRegistrars(const Registrars& registrars, RegistrarPredicate is_responding,
-                                RegistrarPredicate has_responded) {
-  return registrars.empty() ||
-         (ListMissingHosts(registrars, is_responding).size() < GetRecoveryQuorumSize(registrars) &&
-          ListRegistrarsMissingForTakeover(registrars, has_responded).empty());
 }
 
 }  // namespace coflow

@@ -6,8 +6,11 @@
 // which then shows that set, has another directory, or is silent. So if more than half of the
 // recorded directories respond, and none shows a later history, there has been no recovery.
 //
-// A recovery does not wait for the hosts in removed_host_ids. As a margin for a wrong declaration,
-// even fewer registrars may be missing than that proof allows. See journal/registrars.md.
+// A recovery does not wait for the hosts in removed_host_ids, which may return all the same. They
+// have then restarted. So a coordinator is *uninterrupted* if it is the named owner, or if a host
+// has been running since it stored the ballot of an uninterrupted one. Any other allows one fewer
+// missing registrar than the proof does, and becomes uninterrupted if it meets that. See
+// journal/registrars.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -30,13 +33,9 @@ bool HasDirectory(const Registrar& registrar, DirectoryId directory_id);
 std::vector<HostId> ListRegistrarsMissingForRecovery(const Registrars& registrars,
                                                      const Membership& membership,
                                                      RegistrarPredicate predicate);
-// ...to rule one out, with the margin.
+// ...to rule one out.
 std::vector<HostId> ListRegistrarsMissingForTakeover(const Registrars& registrars,
+                                                     bool is_uninterrupted,
                                                      RegistrarPredicate predicate);
-
-// Whether a deputy may replace `registrars`. More than half must respond now. The margin applies
-// only to those that it has never heard, so that it survives any sequence of single losses.
-bool CanDeputyReplaceRegistrars(const Registrars& registrars, RegistrarPredicate is_responding,
-                                RegistrarPredicate has_responded);
 
 }  // namespace coflow

@@ -132,6 +132,7 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
                                 services_.now < replica->contact_time +
                                                     ConvertTicks(WitnessTicks::kCoordinator) +
                                                     GetIdleDelay(*replica);
+  frame.is_uninterrupted = replica->is_uninterrupted;
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();
   frame.watermark = replica->table.GetWatermark();
@@ -175,6 +176,7 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   if (IsOtherHistory(replica, frame)) LeaveHistory(replica, frame.witnesses);
   replica.table.StoreVote(frame.ballot, frame.witnesses);
   RecordContact(replica, peer);
+  replica.is_uninterrupted |= frame.is_uninterrupted;
   replica.is_replaced = false;
   replica.was_discarded_without_flows |=
       !frame.needs_session && HasOwnerLeftWithoutFlows(frame.owner);
@@ -278,8 +280,6 @@ void Witness::HandleFrame(HostId peer, const WitnessScanFrame& frame) {
 
 void Witness::RecordContact(Replica& replica, HostId coordinator) {
   replica.coordinator = coordinator;
-  if (coordinator != services_.options.host)
-    replica.former_deputy = coordinator == replica.owner ? kUnknownHost : coordinator;
   replica.coordinator_boot_id = peers_.GetBootId(coordinator);
   replica.contact_time = services_.now;
   replica.notice_count = 0;
@@ -315,9 +315,9 @@ void Witness::HandleTakeoverTimeout(Replica& replica) {
       services_.options.membership->Contains(replica.coordinator) ? kNoticesBeforeTakeover : 0;
   if (replica.deputy || ++replica.notice_count <= min_notice_count + index) return;
   if (log_.GetStore().GetWriteError()) return;
-  replica.deputy = std::make_unique<Deputy>(
-      services_, transmitter_, peers_, log_, replica.owner, replica.former_deputy, replica.table,
-      [this, &replica] { replica.resignation_timer.Set(services_.now); });
+  replica.deputy =
+      std::make_unique<Deputy>(services_, transmitter_, peers_, log_, replica.owner, replica.table,
+                               [this, &replica] { replica.resignation_timer.Set(services_.now); });
 }
 
 // A deputy may have found a newer set, in which other hosts have replaced this one.

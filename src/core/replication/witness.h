@@ -90,7 +90,7 @@ class Witness {
     Time contact_time;   // Of its last frame.
     std::optional<BootId> coordinator_boot_id;  // The sender of that frame.
     int notice_count = 0;                       // Since then.
-    HostId former_deputy = kUnknownHost;        // See WitnessGroup::Start.
+    bool is_uninterrupted = false;              // See WitnessStateFrame.
     Time drain_notice_time;
     std::unique_ptr<Deputy> deputy;
     Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.

@@ -21,8 +21,7 @@ uint64_t GetClockEpoch(const NodeOptions& options, HistoryId history) {
 
 }  // namespace
 
-void WitnessGroup::Start(HostId former_deputy) {
-  former_deputy_ = former_deputy;
+void WitnessGroup::Start() {
   former_witnesses_ = table_.GetWitnesses().current.witnesses;
   table_.DiscardUnreadableFacts();
   coordination_.ballot.coordinator_id = services_.random();
@@ -66,6 +65,7 @@ bool WitnessGroup::FinishSearch() {
     return false;
   }
   if (set == nullptr || !HasSearchQuorum(search)) return false;
+  coordination_.is_uninterrupted = search.IsUninterrupted(set->GetHistory());
   // Until now, `coflow recover` might have needed this table.
   if (IsOwner() && !IsOwnerNamed()) {
     table_.RenewDirectoryId();
@@ -163,6 +163,7 @@ void WitnessGroup::EnterElectingState() {
 
 void WitnessGroup::StartElection() {
   EnterElectingState();
+  coordination_.is_uninterrupted |= IsOwner();
   Ballot& ballot = coordination_.ballot;
   ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
   for (WitnessLink& link : links_) link.Open(link.needs_session);
@@ -245,15 +246,6 @@ bool WitnessGroup::IsReplacedBy(const WitnessStateFrame& response) const {
   return IsOfLaterDaemon(response.watermark.epoch) || IsOfLaterDaemon(response.fact_epoch);
 }
 
-void WitnessGroup::RecordRegistrar(HostId host, DirectoryId directory_id) {
-  const Registrars& registrars = GetWitnessSet().current.registrars;
-  std::erase_if(heard_registrars_,
-                [&](const Registrar& heard) { return std::ranges::count(registrars, heard) == 0; });
-  const Registrar* registrar = FindRegistrar(registrars, host);
-  if (registrar != nullptr && HasDirectory(*registrar, directory_id))
-    AddRegistrar(heard_registrars_, host, directory_id);
-}
-
 void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
   WitnessLink* link = FindMutableLink(peer);
   const bool is_search = search_ && frame.request_id == search_->GetRequestId();
@@ -266,7 +258,10 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     if (IsReplacedBy(frame)) return Resign();
     AdoptSet(frame.witnesses);
   }
-  if (frame.has_other_coordinator && !IsOwner()) {
+  if (frame.is_uninterrupted && frame.witnesses.GetHistory() == GetWitnessSet().GetHistory())
+    coordination_.is_uninterrupted = true;
+  // Any other host may have got its link only just before that coordinator was lost.
+  if (frame.has_other_coordinator && !IsOwner() && IsVoter(frame.witnesses, peer)) {
     // The search may have shown that this host is no witness any more.
     if (const WitnessSet* set = is_search ? search_->FindCurrentSet() : nullptr)
       coordination_.witnesses = *set;
@@ -277,7 +272,6 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     coordination_.ballot.epoch = std::max(GetBallot().epoch, frame.ballot.epoch);
     return StartElection();
   }
-  RecordRegistrar(peer, frame.directory_id);
   if (link->HandleState(frame)) delegate_.HandleSession(*link);
 }
 

@@ -5,10 +5,6 @@
 namespace coflow {
 namespace {
 
-bool ContainsHost(const std::vector<HostId>& hosts, HostId host) {
-  return std::ranges::count(hosts, host) > 0;
-}
-
 Time GetIdleHeartbeatTime(const NodeServices& services) {
   return services.now + (WitnessTicks::kHeartbeat + WitnessTicks::kIdleDelay) *
                             GetWitnessTickInterval(services.options);
@@ -26,6 +22,7 @@ WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Pee
       table_(table),
       delegate_(delegate),
       coordination_{services, transmitter, peers, log, owner, table},
+      order_(services.options, owner, base_order_),
       idle_heartbeat_time_(GetIdleHeartbeatTime(services)),
       stall_time_(services.now),
       update_timer_(services.timers, [this] { Update(); }),
@@ -69,9 +66,7 @@ bool WitnessGroup::HasAllSessions() const {
 
 bool WitnessGroup::IsOnlyStoringHost() const {
   return state_ == CoordinatorState::kElected && GetWitnesses().empty() &&
-         ListNearestHosts(*services_.options.membership, coordination_.owner, 1, [&](HostId host) {
-           return IsEligible(host);
-         }).empty();
+         order_.ListHosts(1, [&](HostId host) { return IsEligible(host); }).empty();
 }
 
 bool WitnessGroup::HasErasureAgreement() const {
@@ -139,160 +134,9 @@ void WitnessGroup::Update() {
   delegate_.HandleProgress();
 }
 
-WitnessLink& WitnessGroup::AddLink(HostId host) {
-  const auto get_distance = [&](HostId other) {
-    return GetRingDistance(coordination_.owner, other);
-  };
-  const auto position = std::ranges::find_if(links_, [&](const WitnessLink& link) {
-    return get_distance(link.host) > get_distance(host);
-  });
-  WitnessLink& link = *links_.emplace(position, coordination_, host);
-  link.Open(IsWitness(GetWitnessSet(), host));
-  StartHeartbeats();
-  return link;
-}
-
-// A replaced witness keeps its replica until the new ones have stored their set, and until the
-// owner has compared it; see ReleaseAdopter.
-bool WitnessGroup::NeedsSession(const WitnessLink& link) const {
-  if (IsPostponed(link)) return false;
-  return IsWitness(GetWitnessSet(), link.host) || ContainsHost(target_.witnesses, link.host) ||
-         (IsOwner() && link.needs_session && !link.was_scanned) ||
-         (link.HasSession() &&
-          !HasReplicaQuorum(GetWitnessSet().current, &WitnessLink::HasStoredSet));
-}
-
-// Keeps a link to each voter and registrar, and to the nearest hosts until enough of them could be
-// registrars. Without a quorum, more than the voters would only add requests to silent hosts.
-void WitnessGroup::UpdateLinks() {
-  const WitnessSet& set = GetWitnessSet();
-  std::vector<HostId> hosts = ListMembers(set);
-  if (services_.now < former_witness_expiry_ && delegate_.HasCompleteTable())
-    std::ranges::copy(former_witnesses_, std::back_inserter(hosts));
-  size_t usable_count = 0;
-  VisitRing(*services_.options.membership, coordination_.owner, 1, [&](HostId host) {
-    const WitnessLink* link = FindLink(host);
-    if (IsEligible(host)) {
-      hosts.push_back(host);
-      usable_count += link == nullptr || !(IsLost(*link) || link->is_draining);
-    }
-    return usable_count < (stall_time_ == kNever ? kRegistrarCount : kVoterCount);
-  });
-  links_.remove_if([&](const WitnessLink& link) {
-    const bool is_dismissed = !link.needs_session && link.HasStoredSet();
-    return !IsEligible(link.host) ||
-           (!ContainsHost(hosts, link.host) && (is_dismissed || IsLost(link)));
-  });
-  for (const HostId host : hosts) {
-    if (IsEligible(host) && FindLink(host) == nullptr) AddLink(host);
-  }
-  for (WitnessLink& link : links_) {
-    if (link.needs_session == NeedsSession(link)) continue;
-    link.Open(!link.needs_session);
-    StartHeartbeats();
-  }
-}
-
-// The owner's directory is one of the two, but a deputy cannot count on it.
-size_t WitnessGroup::GetMinWitnessCount() const {
-  return (IsOwner() ? 1 : 2) - (services_.options.allow_single_copy ? 1 : 0);
-}
-
-// A lost witness that nobody can replace stays, because it may return, unless two others remain: as
-// a third, it would only raise their write quorum. Draining hosts fill the set until their last
-// step, so that an unfinished drain changes no quorum, and that step waits while another witness is
-// lost.
-Voters WitnessGroup::ChooseVoters() const {
-  const WitnessSet& set = GetWitnessSet();
-  Voters voters;
-  for (const WitnessLink& link : links_) {
-    if (IsLost(link) || link.is_draining || !(link.has_voted || IsVoter(set, link.host))) continue;
-    if (voters.witnesses.size() < kWitnessCount) {
-      voters.witnesses.push_back(link.host);
-    } else if (voters.spares.size() < kSpareCount) {
-      voters.spares.push_back(link.host);
-    }
-  }
-  const bool has_lost_witness = std::ranges::any_of(links_, [&](const WitnessLink& link) {
-    return IsLost(link) && !link.is_leaving && IsWitness(set, link.host);
-  });
-  for (const bool is_witness : {true, false}) {
-    for (const WitnessLink& link : links_) {
-      if (voters.witnesses.size() < kWitnessCount && IsWitness(set, link.host) == is_witness &&
-          (!link.is_leaving || (is_witness && has_lost_witness)) &&
-          (IsLost(link) ? is_witness : link.is_draining)) {
-        voters.witnesses.push_back(link.host);
-      }
-    }
-  }
-  if (const auto is_lost = [&](HostId host) { return IsLost(*FindLink(host)); };
-      voters.witnesses.size() == kWitnessCount &&
-      std::ranges::count_if(voters.witnesses, is_lost) == 1 &&
-      std::ranges::none_of(links_, &WitnessLink::is_draining)) {
-    std::erase_if(voters.witnesses, is_lost);
-  }
-  // A host that runs is the better one to keep.
-  for (const bool has_link : {true, false}) {
-    for (const HostId host : GetWitnesses()) {
-      if (voters.witnesses.size() < GetMinWitnessCount() &&
-          (FindLink(host) != nullptr) == has_link && !ContainsHost(voters.witnesses, host)) {
-        voters.witnesses.push_back(host);
-      }
-    }
-  }
-  std::ranges::sort(voters.witnesses, {}, std::bind_front(GetRingDistance, coordination_.owner));
-  RecordDirectories(voters);
-  voters.registrars = ChooseRegistrars(voters);
-  return voters;
-}
-
-Registrars WitnessGroup::ChooseRegistrars(const Voters& voters) const {
-  const Registrars& recorded = GetWitnessSet().current.registrars;
-  if (!CanReplaceRegistrars()) return recorded;
-  Registrars registrars;
-  for (const HostId host : ListVoters(voters))
-    AddRegistrar(registrars, host, FindDirectoryId(voters, host));
-  for (const WitnessLink& link : links_) {
-    if (IsLost(link) || link.is_draining) continue;
-    const Registrar* registrar = FindRegistrar(recorded, link.host);
-    AddRegistrar(
-        registrars, link.host,
-        link.has_voted || registrar == nullptr ? link.directory_id : registrar->directory_bits);
-  }
-  return registrars;
-}
-
-// A host that does not respond keeps the directory under which it has its role.
-void WitnessGroup::RecordDirectories(Voters& voters) const {
-  const WitnessSet& set = GetWitnessSet();
-  const auto record = [&](HostId host, DirectoryId id) {
-    if (id != 0) voters.directories.push_back({host, id});
-  };
-  for (const HostId host : ListVoters(voters)) {
-    const WitnessLink* link = FindLink(host);
-    const bool is_next = set.next && (ContainsHost(set.next->witnesses, host) ||
-                                      !ContainsHost(ListVoters(set.current), host));
-    record(host, link != nullptr && link->has_voted && !IsLost(*link)
-                     ? link->directory_id
-                     : FindDirectoryId(is_next ? *set.next : set.current, host));
-  }
-  record(coordination_.owner,
-         IsOwner() ? table_.GetDirectoryId() : FindDirectoryId(set.current, coordination_.owner));
-}
-
-// A deputy marks none, since the owner may return.
-void WitnessGroup::MarkIrreplaceableWitness() {
-  bool is_needed = IsOwner() && GetMinWitnessCount() > 0 &&
-                   std::ranges::all_of(links_, &WitnessLink::is_draining);
-  for (WitnessLink& link : links_) {
-    const bool is_last =
-        ContainsHost(target_.witnesses, link.host) && std::exchange(is_needed, false);
-    if (std::exchange(link.is_irreplaceable, is_last) != is_last) link.RequestState();
-  }
-}
-
 void WitnessGroup::AdvanceChange() {
   const WitnessSet& set = GetWitnessSet();
+  coordination_.is_uninterrupted |= CanReplaceRegistrars();
   if (!set.next || can_abandon_change_) {
     if (Voters target = ChooseVoters(); target != target_) {
       target_ = std::move(target);
@@ -403,6 +247,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessPageFrame& frame) {
 
 void WitnessGroup::HandleMembership() {
   if (search_) search_->HandleMembership();
+  UpdateOrder(/*has_membership_changed=*/true);
   ScheduleUpdate();
 }
 
@@ -434,6 +279,7 @@ void WitnessGroup::HandleTick() {
   if (is_ready && !GetWitnessSet().next && GetErasedVersion() > GetWitnessSet().erased_version) {
     ProposeSet(GetWitnessSet().current, std::nullopt);
   }
+  if (is_ready && (is_monitoring || needs_heartbeat)) DiscoverCandidates();
   bool is_active = is_monitoring || needs_heartbeat;
   for (WitnessLink& link : links_) {
     if (link.IsWaiting()) {

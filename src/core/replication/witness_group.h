@@ -1,11 +1,12 @@
 // The coordinator of one owner's witnesses, which runs on the owner or, while that is silent, on a
-// deputy. It finds the witness set, is elected by its voters, and keeps the facts on the nearest
-// hosts that respond. The set is decided by Paxos and changed by joint consensus, so any number of
-// coordinators may compete. Only the directories that the set names vote, and nothing waives a
-// vote. docs/state-machines.md has the argument.
+// deputy. It finds the witness set, is elected by its voters, and keeps the facts on the first
+// candidates that respond. The set is decided by Paxos and changed by joint consensus, so any
+// number of coordinators may compete. Only the directories that the set names vote, and nothing
+// waives a vote. docs/state-machines.md has the argument.
 //
 // witness_election.cc finds or starts the history and runs the election, witness_quorums.cc counts
-// votes, and witness_group.cc keeps the links and changes the set.
+// votes, witness_placement.cc chooses the hosts, and witness_group.cc monitors them and changes the
+// set.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -64,8 +65,7 @@ class WitnessGroup {
                HostId owner, FactTable& table, Delegate& delegate);
 
   // Call once the table is restored.
-  // `former_deputy`: the last one that this host has heard since it last heard the owner.
-  void Start(HostId former_deputy = kUnknownHost);
+  void Start();
   // Monitors the voters at every tick, until they are up to date or, see NeedsHeartbeats, for good.
   void StartHeartbeats();
   // A coflow waits for a commit, so requests for a session should not wait for their backoff.
@@ -98,7 +98,8 @@ class WitnessGroup {
   void StartRecoveredHistory(SupersededHistories superseded, Registrars registrars);
 
   [[nodiscard]] CoordinatorState GetState() const { return state_; }
-  // The voters and the hosts that may replace them, nearest first. Witnesses have sessions.
+  // The voters and the hosts that may replace them, in their CandidateOrder. Witnesses have
+  // sessions.
   [[nodiscard]] std::list<WitnessLink>& GetLinks() { return links_; }
   [[nodiscard]] const std::list<WitnessLink>& GetLinks() const { return links_; }
   [[nodiscard]] const WitnessLink* FindLink(HostId host) const;
@@ -110,6 +111,8 @@ class WitnessGroup {
   [[nodiscard]] const Ballot& GetBallot() const { return coordination_.ballot; }
   // The epoch for new versions; 0 until the first election.
   [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
+  // Whether the set names the owner's table, which then has every change that the owner has made.
+  [[nodiscard]] bool IsOwnerNamed() const;
   // Whether the set names the directory that `link` has last shown, as a witness.
   [[nodiscard]] bool IsNamedWitness(const WitnessLink& link) const;
   // Whether `response` shows a change by a daemon that has replaced this one.
@@ -147,8 +150,6 @@ class WitnessGroup {
   WitnessLink* FindMutableLink(HostId host);
 
   // witness_quorums.cc has these.
-  // Whether the set names the owner's table, which then has every change that the owner has made.
-  [[nodiscard]] bool IsOwnerNamed() const;
   [[nodiscard]] bool HasOwnerVote(const Voters& voters) const;
   [[nodiscard]] Vote GetLinkVote(Quorum quorum, const Voters& voters, HostId host,
                                  LinkPredicate predicate) const;
@@ -185,8 +186,22 @@ class WitnessGroup {
   // Returns true if `frame` is of another history than the set.
   bool HandleOtherHistory(HostId peer, const WitnessStateFrame& frame);
   void Resign();
-  void RecordRegistrar(HostId host, DirectoryId directory_id);  // See heard_registrars_.
-  [[nodiscard]] bool IsOfLaterDaemon(uint64_t epoch) const;     // See StartFencing.
+  [[nodiscard]] bool IsOfLaterDaemon(uint64_t epoch) const;  // See StartFencing.
+
+  // witness_placement.cc has these.
+  void UpdateOrder(bool has_membership_changed);
+  WitnessLink& AddLink(HostId host);
+  [[nodiscard]] bool IsUsable(const WitnessLink& link) const;  // As a new voter.
+  void UpdateLinks();
+  void DiscoverCandidates();
+  [[nodiscard]] bool NeedsSession(const WitnessLink& link) const;
+  [[nodiscard]] size_t GetMinWitnessCount() const;
+  // The best witnesses come first, and then the best spares.
+  [[nodiscard]] std::vector<HostId> RankUsableHosts() const;
+  [[nodiscard]] Voters ChooseVoters() const;
+  void RecordDirectories(Voters& voters) const;
+  [[nodiscard]] Registrars ChooseRegistrars(const Voters& voters) const;
+  void MarkIrreplaceableWitness();
 
   // Whether `host` can be a voter now.
   [[nodiscard]] bool IsEligible(HostId host) const;
@@ -195,14 +210,6 @@ class WitnessGroup {
   // overwritten before the table is complete.
   [[nodiscard]] bool IsPostponed(const WitnessLink& link) const;
   void Update();
-  WitnessLink& AddLink(HostId host);
-  void UpdateLinks();
-  [[nodiscard]] bool NeedsSession(const WitnessLink& link) const;
-  [[nodiscard]] size_t GetMinWitnessCount() const;
-  [[nodiscard]] Voters ChooseVoters() const;
-  void RecordDirectories(Voters& voters) const;
-  [[nodiscard]] Registrars ChooseRegistrars(const Voters& voters) const;
-  void MarkIrreplaceableWitness();
   void AdvanceChange();
   // The value that the set's erased_version should have.
   [[nodiscard]] FactVersion GetErasedVersion() const;
@@ -213,13 +220,13 @@ class WitnessGroup {
   FactTable& table_;
   Delegate& delegate_;
   Coordination coordination_;
+  BaseOrder base_order_ = BaseOrder::kHash;
+  CandidateOrder order_;
+  size_t discovery_offset_ = 0;  // In that order; see DiscoverCandidates.
   CoordinatorState state_ = CoordinatorState::kSearching;
   std::optional<WitnessSearch> search_;  // In kSearching, only Suspend resets it.
   absl::btree_set<HostId> storeless_hosts_;
   absl::btree_set<uint64_t> own_epochs_;  // Since StartFencing.
-  HostId former_deputy_ = kUnknownHost;
-  Registrars
-      heard_registrars_;  // Those of the current voters that have voted for this coordinator.
   std::list<WitnessLink> links_;
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.

@@ -29,6 +29,7 @@ struct Coordination {
   const FactTable& table;
   Ballot ballot;
   WitnessSet witnesses;
+  bool is_uninterrupted = false;  // See registrars.h.
 };
 
 class WitnessLink {

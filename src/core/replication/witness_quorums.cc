@@ -192,11 +192,10 @@ bool WitnessGroup::CanReplaceRegistrars() const {
     return link != nullptr && link->has_voted && !IsLost(*link) &&
            HasDirectory(registrar, link->directory_id);
   };
-  const auto has_responded = [&](const Registrar& registrar) {
-    return registrar.host == former_deputy_ || std::ranges::count(heard_registrars_, registrar) > 0;
-  };
-  return IsOwner() || CanDeputyReplaceRegistrars(GetWitnessSet().current.registrars, is_responding,
-                                                 has_responded);
+  return IsOwner() ||
+         ListRegistrarsMissingForTakeover(GetWitnessSet().current.registrars,
+                                          coordination_.is_uninterrupted, is_responding)
+             .empty();
 }
 
 bool WitnessGroup::CanCommit(LinkPredicate is_running) const {

@@ -6,6 +6,8 @@ namespace {
 // A host that misses this many queries is silent, and is queried less often.
 constexpr int kPromptQueryCount = 4;
 constexpr Duration kSilentQueryInterval = 250ms;
+// A silent host is awaited for 15 retransmission timeouts, so this visits 10,000 in about 3 s.
+constexpr size_t kAcceleratedWindowSize = 256;
 
 }  // namespace
 
@@ -16,6 +18,7 @@ WitnessSearch::WitnessSearch(NodeServices& services, Transmitter& transmitter, H
       owner_(owner),
       on_progress_(std::move(on_progress)),
       request_id_(services.random()),
+      order_(services.options, owner),
       timer_(services.timers, [this] { SendBatch(); }) {
   AddSet(stored_set, /*is_backup=*/false);
   timer_.Set(services.now);
@@ -24,27 +27,38 @@ WitnessSearch::WitnessSearch(NodeServices& services, Transmitter& transmitter, H
 void WitnessSearch::QueryHost(HostId host) {
   if (!services_.options.membership->Contains(host)) return;
   if (HasResponded(host)) return transmitter_.Post(host, WitnessOpenFrame{owner_, request_id_});
-  Query& query = queries_[host];
-  SendQuery(host, query);
-  timer_.SetIfEarlier(query.retry_time);
+  SendQuery(host);
+  const auto query = queries_.find(host);
+  timer_.SetIfEarlier(query != queries_.end() ? query->second.retry_time
+                                              : services_.now + kSilentQueryInterval);
 }
 
 void WitnessSearch::QueryMembers(const WitnessSet& set) {
   for (const HostId host : ListMembers(set)) QueryHost(host);
 }
 
-void WitnessSearch::SendQuery(HostId host, Query& query) {
-  const Duration timeout = transmitter_.GetRtt().GetRetransmissionTimeout();
-  query.retry_time = services_.now + (query.attempt_count < kPromptQueryCount
-                                          ? timeout * (1 << query.attempt_count)
-                                          : kSilentQueryInterval);
-  query.attempt_count = std::min(query.attempt_count, kPromptQueryCount) + 1;
+void WitnessSearch::SendQuery(HostId host) {
   transmitter_.Post(host, WitnessOpenFrame{owner_, request_id_});
+  if (!silent_times_.contains(host)) {
+    if (Query& query = queries_[host]; query.attempt_count < kPromptQueryCount) {
+      const Duration timeout = transmitter_.GetRtt().GetRetransmissionTimeout();
+      query.retry_time = services_.now + timeout * (1 << query.attempt_count++);
+      return;
+    }
+  }
+  ForgetQuery(host);
+  silent_times_.emplace(host, services_.now);
+  silent_queue_.emplace(services_.now, host);
+}
+
+void WitnessSearch::ForgetQuery(HostId host) {
+  queries_.erase(host);
+  if (const auto silent = silent_times_.extract(host)) silent_queue_.erase({silent.mapped(), host});
 }
 
 void WitnessSearch::HandleResponse(HostId host, const WitnessStateFrame& frame) {
   responses_[host] = frame;
-  queries_.erase(host);
+  ForgetQuery(host);
   AddSet(frame.witnesses, IsBackup(frame.witnesses, host, frame.directory_id));
 }
 
@@ -56,7 +70,7 @@ void WitnessSearch::AddSet(const WitnessSet& set, bool is_backup) {
 }
 
 void WitnessSearch::HandleIncarnation(HostId host, bool has_restarted) {
-  if (queries_.contains(host) || (has_restarted && responses_.erase(host) > 0)) QueryHost(host);
+  if (IsPending(host) || (has_restarted && responses_.erase(host) > 0)) QueryHost(host);
 }
 
 void WitnessSearch::HandleMembership() {
@@ -65,42 +79,68 @@ void WitnessSearch::HandleMembership() {
   };
   std::erase_if(queries_, is_absent);
   std::erase_if(responses_, is_absent);
-  offset_ = 1;
+  absl::erase_if(silent_times_, is_absent);
+  absl::erase_if(silent_queue_, [&](const auto& entry) { return !IsPending(entry.second); });
+  order_ = CandidateOrder(services_.options, owner_);
+  offset_ = 0;
   timer_.SetIfEarlier(services_.now);
 }
 
 void WitnessSearch::Accelerate() {
   is_accelerated_ = true;
+  acceleration_time_ = services_.now;
   for (auto& [host, query] : queries_) query.retry_time = std::min(query.retry_time, services_.now);
   timer_.SetIfEarlier(services_.now);
 }
 
-// The first batch has the usual voters, and the second covers a small cluster. After them, as many
-// hosts may be awaited as handshakes may be.
+bool WitnessSearch::RepeatQueries() {
+  std::vector<HostId> hosts;
+  for (const auto& [host, query] : queries_) {
+    if (query.retry_time <= services_.now) hosts.push_back(host);
+  }
+  const size_t max_count = std::max<size_t>(hosts.size(), services_.options.handshake.burst_size);
+  const auto is_due = [&](Time time) {
+    return time < acceleration_time_ || time + kSilentQueryInterval <= services_.now;
+  };
+  auto silent = silent_queue_.begin();
+  for (; silent != silent_queue_.end() && is_due(silent->first) && hosts.size() < max_count;
+       ++silent)
+    hosts.push_back(silent->second);
+  const bool is_finished = silent == silent_queue_.end() || !is_due(silent->first);
+  for (const HostId host : hosts) SendQuery(host);
+  return is_finished;
+}
+
+// The first batch has the usual registrars. The second has the hosts of the first handshakes, which
+// cover a small cluster and the sets of release 0.6.0. After them, as many hosts may be awaited as
+// handshakes may be.
 void WitnessSearch::SendBatch() {
   const HandshakeOptions& options = services_.options.handshake;
-  const size_t window_size =
-      is_accelerated_ || batch_count_ == 1 ? options.burst_size : options.window_size;
-  size_t retry_count = 0;
-  for (auto& [host, query] : queries_) {
-    if (query.retry_time > services_.now) continue;
-    if (retry_count++ == options.burst_size) break;
-    SendQuery(host, query);
+  const size_t window_size = is_accelerated_     ? kAcceleratedWindowSize
+                             : batch_count_ == 0 ? kRegistrarCount
+                                                 : options.window_size;
+  const bool has_repeated_all = RepeatQueries();
+  const auto is_queried = [&](HostId host) { return HasResponded(host) || IsPending(host); };
+  if (batch_count_ == 1) {
+    const CandidateOrder id_order(services_.options, owner_, BaseOrder::kId, /*spread_count=*/0);
+    for (const HostId host : id_order.ListHosts(options.burst_size)) {
+      if (!is_queried(host)) SendQuery(host);
+    }
   }
-  size_t count = CountAwaitedHosts();
-  offset_ = VisitRing(*services_.options.membership, owner_, offset_, [&](HostId host) {
-    if (HasResponded(host) || queries_.contains(host)) return true;
-    if (count++ >= window_size) return false;
-    SendQuery(host, queries_[host]);
+  size_t new_count = 0;
+  offset_ = order_.VisitHosts(offset_, [&](HostId host) {
+    if (is_queried(host)) return true;
+    if (CountAwaitedHosts() >= window_size || new_count++ == options.burst_size) return false;
+    SendQuery(host);
     return true;
   });
-  Time next_time = kNever;
+  Time next_time =
+      silent_queue_.empty() ? kNever : silent_queue_.begin()->first + kSilentQueryInterval;
   for (const auto& [host, query] : queries_) next_time = std::min(next_time, query.retry_time);
-  const Duration interval = is_accelerated_ || batch_count_++ == 0
+  const Duration interval = batch_count_++ == 0 || is_accelerated_
                                 ? transmitter_.GetRtt().GetRetransmissionTimeout()
                                 : options.interval;
-  if (!HasVisitedAllHosts() || retry_count > options.burst_size)
-    next_time = services_.now + interval;
+  if (!HasVisitedAllHosts() || !has_repeated_all) next_time = services_.now + interval;
   if (next_time != kNever) timer_.Set(next_time);
   on_progress_();
 }
@@ -115,46 +155,49 @@ bool WitnessSearch::HasStore(HostId host) const {
   return response != nullptr && response->has_store;
 }
 
-bool WitnessSearch::HasVisitedAllHosts() const {
-  return offset_ >= GetRingSize(*services_.options.membership, owner_);
-}
-
-size_t WitnessSearch::CountAwaitedHosts() const {
-  return std::ranges::count_if(
-      queries_, [](const auto& entry) { return entry.second.attempt_count <= kPromptQueryCount; });
-}
+bool WitnessSearch::HasVisitedAllHosts() const { return offset_ >= order_.GetEndOffset(); }
 
 std::vector<HostId> WitnessSearch::ListSilentHosts() const {
-  return ListNearestHosts(*services_.options.membership, owner_, kVoterCount,
-                          [&](HostId host) { return !HasResponded(host); });
+  std::vector<HostId> hosts =
+      order_.ListHosts(kVoterCount, [&](HostId host) { return !HasResponded(host); });
+  std::ranges::sort(hosts, {}, std::bind_front(GetIdDistance, owner_));
+  return hosts;
 }
 
 bool WitnessSearch::HasCandidateQuorum() const {
-  const std::vector<HostId> candidates =
-      ListNearestHosts(*services_.options.membership, owner_, kVoterCount, [&](HostId host) {
-        const WitnessStateFrame* response = FindResponse(host);
-        return response == nullptr || response->has_store;
-      });
+  std::vector<HostId> candidates = order_.ListHosts(
+      kRegistrarCount, [&](HostId host) { return !HasResponded(host) || HasStore(host); });
   const auto is_awaited = [&](HostId host) {
     const auto query = queries_.find(host);
-    return query == queries_.end() ? !HasResponded(host) : query->second.attempt_count <= 1;
+    return query != queries_.end() ? query->second.attempt_count <= 1
+                                   : !HasResponded(host) && !IsPending(host);
   };
-  return std::ranges::none_of(candidates, is_awaited) &&
-         HasQuorum(Quorum::kWrite, candidates, [&](HostId host) { return HasResponded(host); });
+  if (std::ranges::any_of(candidates, is_awaited)) return false;
+  candidates.resize(std::min(candidates.size(), kVoterCount));
+  return HasQuorum(Quorum::kWrite, candidates, [&](HostId host) { return HasResponded(host); });
 }
 
 Voters WitnessSearch::ChooseFirstVoters() const {
-  Voters voters;
-  VisitRing(*services_.options.membership, owner_, 1, [&](HostId host) {
-    const WitnessStateFrame* response = FindResponse(host);
-    if (response == nullptr || !response->has_store) return true;
-    AddRegistrar(voters.registrars, host, response->directory_id);
-    if (voters.spares.size() < kSpareCount) {
-      (voters.witnesses.size() < kWitnessCount ? voters.witnesses : voters.spares).push_back(host);
-      if (response->directory_id != 0) voters.directories.push_back({host, response->directory_id});
-    }
-    return voters.registrars.size() < kRegistrarCount;
-  });
+  const auto has_store = [&](HostId host) { return HasStore(host); };
+  const auto get_directory_id = [&](HostId host) { return FindResponse(host)->directory_id; };
+  std::vector<HostId> hosts = order_.ListHosts(kRegistrarCount, has_store);
+  if (std::ranges::count(hosts, DirectoryId{0}, get_directory_id) > 0) {
+    hosts = CandidateOrder(services_.options, owner_, BaseOrder::kId)
+                .ListHosts(kRegistrarCount, has_store);
+  }
+  const FailureDomains& domains = services_.options.membership->domains;
+  SpreadHosts(domains, owner_, hosts, 0, kWitnessCount);
+  Voters voters =
+      AssignRoles(owner_, SelectHosts(domains, owner_, hosts, kWitnessCount, kVoterCount));
+  const std::vector<HostId> voter_hosts = ListVoters(voters);
+  std::ranges::stable_sort(hosts, {},
+                           [&](HostId host) { return !ContainsHost(voter_hosts, host); });
+  hosts = SelectHosts(domains, owner_, hosts, voter_hosts.size(), kRegistrarCount);
+  for (const HostId host : ListVoters(voters)) {
+    if (get_directory_id(host) != 0) voters.directories.push_back({host, get_directory_id(host)});
+    AddRegistrar(voters.registrars, host, get_directory_id(host));
+  }
+  for (const HostId host : hosts) AddRegistrar(voters.registrars, host, get_directory_id(host));
   return voters;
 }
 
@@ -163,13 +206,20 @@ std::vector<HostId> WitnessSearch::ListUnconfirmedRegistrars(const WitnessSet& s
     return HasStore(registrar.host) &&
            HasDirectory(registrar, FindResponse(registrar.host)->directory_id);
   };
+  const bool is_uninterrupted = IsUninterrupted(set.GetHistory());
   // A recovery that knew a joint set has told a quorum of each side, but it may have known only the
   // earlier set, or only the final one.
   std::vector<HostId> hosts =
-      ListRegistrarsMissingForTakeover(set.current.registrars, is_unchanged);
-  return hosts.empty() && set.next
-             ? ListRegistrarsMissingForTakeover(set.next->registrars, is_unchanged)
-             : hosts;
+      ListRegistrarsMissingForTakeover(set.current.registrars, is_uninterrupted, is_unchanged);
+  return hosts.empty() && set.next ? ListRegistrarsMissingForTakeover(
+                                         set.next->registrars, is_uninterrupted, is_unchanged)
+                                   : hosts;
+}
+
+bool WitnessSearch::IsUninterrupted(HistoryId history) const {
+  return std::ranges::any_of(responses_, [&](const auto& entry) {
+    return entry.second.is_uninterrupted && entry.second.witnesses.GetHistory() == history;
+  });
 }
 
 bool WitnessSearch::IsSuperseded(HistoryId history) const {

@@ -1,12 +1,15 @@
-// Asks the hosts of the cluster for an owner's witness set, in the order of their distance from the
-// owner. It changes nothing on them. Most searches are stopped after the nearest hosts; one that
+// Asks the hosts of the cluster for an owner's witness set, in their CandidateOrder.
+// It changes nothing on them. Most searches are stopped after the first hosts; one that
 // finds nothing visits them all.
 #pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
 
 #include "core/peer/transmitter.h"
-#include "core/replication/host_order.h"
+#include "core/replication/candidate_order.h"
 #include "core/replication/registrars.h"
 #include "core/replication/witness_set.h"
 
@@ -38,17 +41,23 @@ class WitnessSearch {
   [[nodiscard]] const WitnessStateFrame* FindResponse(HostId host) const;
   [[nodiscard]] bool HasResponded(HostId host) const { return responses_.contains(host); }
   [[nodiscard]] bool HasVisitedAllHosts() const;
-  [[nodiscard]] bool HasAllResponses() const { return HasVisitedAllHosts() && queries_.empty(); }
+  [[nodiscard]] bool HasAllResponses() const {
+    return HasVisitedAllHosts() && queries_.empty() && silent_times_.empty();
+  }
   [[nodiscard]] bool HasStore(HostId host) const;  // False unless it has responded.
   // Those that were queried, and have neither responded nor had time to.
-  [[nodiscard]] size_t CountAwaitedHosts() const;
-  // The nearest of the hosts that have not responded.
+  [[nodiscard]] size_t CountAwaitedHosts() const { return queries_.size(); }
+  [[nodiscard]] const CandidateOrder& GetOrder() const { return order_; }
+  // The first of the hosts that have not responded.
   [[nodiscard]] std::vector<HostId> ListSilentHosts() const;
-  // Whether half of the candidate voters have responded, and the others have missed a query.
+  // Whether half of the candidate voters have responded, and the others and the candidate
+  // registrars have missed a query.
   [[nodiscard]] bool HasCandidateQuorum() const;
-  // Voters for a first set: the nearest hosts that have responded with a store.
+  // Voters for a first set: the first hosts that have responded with a store.
   [[nodiscard]] Voters ChooseFirstVoters() const;
 
+  // Whether a response of `history` has WitnessStateFrame::is_uninterrupted.
+  [[nodiscard]] bool IsUninterrupted(HistoryId history) const;
   // The registrars that may know of a recovery from `set`, unless the others rule one out.
   [[nodiscard]] std::vector<HostId> ListUnconfirmedRegistrars(const WitnessSet& set) const;
 
@@ -66,7 +75,13 @@ class WitnessSearch {
   };
 
   void AddSet(const WitnessSet& set, bool is_backup);
-  void SendQuery(HostId host, Query& query);
+  [[nodiscard]] bool IsPending(HostId host) const {
+    return queries_.contains(host) || silent_times_.contains(host);
+  }
+  void SendQuery(HostId host);
+  void ForgetQuery(HostId host);
+  // Returns false if more are due.
+  bool RepeatQueries();
   void SendBatch();
 
   NodeServices& services_;
@@ -74,11 +89,16 @@ class WitnessSearch {
   HostId owner_;
   std::function<void()> on_progress_;
   uint64_t request_id_;
-  size_t offset_ = 1;
+  CandidateOrder order_;
+  size_t offset_ = 0;
   size_t batch_count_ = 0;
   bool is_accelerated_ = false;
   std::map<HostId, WitnessStateFrame> responses_;
-  std::map<HostId, Query> queries_;  // Without a response.
+  std::map<HostId, Query> queries_;  // The awaited hosts.
+  // The other hosts without a response, and when each was last queried.
+  absl::flat_hash_map<HostId, Time> silent_times_;
+  absl::btree_set<std::pair<Time, HostId>> silent_queue_;
+  Time acceleration_time_ = Time::min();  // The queries before it are due.
   std::map<HistoryId, WitnessSet> sets_;
   std::set<HistoryId> live_histories_;  // Shown by this host, or by a replica that is no backup.
   Timer timer_;

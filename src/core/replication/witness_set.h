@@ -4,6 +4,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+
 #include "base/options.h"
 #include "wire/witness_frames.h"
 
@@ -64,6 +66,9 @@ DirectoryId FindDirectoryId(const Voters& voters, HostId host);
 bool IsNamedVoter(const WitnessSet& set, const Voters& voters, HostId host,
                   const ReplicaIdentity& identity);
 
+inline bool ContainsHost(const std::vector<HostId>& hosts, HostId host) {
+  return std::ranges::count(hosts, host) > 0;
+}
 // The witnesses, and then the spares.
 std::vector<HostId> ListVoters(const Voters& voters);
 // These include the next voters too.

@@ -58,15 +58,14 @@ void OutcomeSearch::StartSearch(const Holding& holding) {
   round_timer_.SetIfEarlier(services_.now + services_.options.outcome_timeout / kRoundCount);
 }
 
-// The nearest hosts may have no store, so each round without a set asks four times as many.
+// The first candidates may have no store, so each round without a set asks four times as many.
 void OutcomeSearch::SendQueries(CoflowKey key, const Search& search) {
   absl::btree_set<HostId> hosts;
   if (search.witnesses.version == FactVersion{}) {
     const size_t host_count = (kWitnessCount + kSpareCount) << (2 * search.round_count);
-    VisitRing(*services_.options.membership, search.lead, 0, [&](HostId host) {
-      if (host != search.lead) hosts.insert(host);
-      return hosts.size() < host_count;
-    });
+    for (const HostId host : ListLikelyVoters(services_.options, search.lead, host_count,
+                                              [](HostId /*host*/) { return true; }))
+      hosts.insert(host);
   }
   for (const Voters& voters :
        {search.witnesses.current, search.witnesses.next.value_or(Voters{})}) {

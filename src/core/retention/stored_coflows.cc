@@ -188,6 +188,14 @@ void StoredCoflows::HandleCaughtUp() {
   LoadHoldings();
 }
 
+HistoryStatus StoredCoflows::GetHistoryStatus() const {
+  HistoryStatus status = facts_.GetHistoryStatus();
+  const Voters& voters = facts_.GetWitnessGroup().GetWitnessSet().current;
+  status.witnesses = voters.witnesses;
+  status.spares = voters.spares;
+  return status;
+}
+
 void StoredCoflows::RecoverHistory(bool assume_current, RecoveryCallback callback) {
   if (!assume_current) return facts_.RecoverHistory(assume_current, std::move(callback));
   facts_.RecoverHistory(assume_current, [this, callback](const Result<RecoverySummary>& summary) {

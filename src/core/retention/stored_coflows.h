@@ -95,7 +95,7 @@ class StoredCoflows {
     facts_.InitializeHistory(std::move(callback));
   }
   void RecoverHistory(bool assume_current, RecoveryCallback callback);
-  [[nodiscard]] HistoryStatus GetHistoryStatus() const { return facts_.GetHistoryStatus(); }
+  [[nodiscard]] HistoryStatus GetHistoryStatus() const;
 
   void SetDraining(bool is_draining);
   [[nodiscard]] std::optional<Error> GetDrainError() const { return witness_.GetDrainError(); }

@@ -89,11 +89,11 @@ void StatusAnnouncer::QueryDeputies(CoflowKey key) {
 void StatusAnnouncer::QueryDeputy(CoflowKey key, HostId receiver, bool is_running) {
   OutcomeCheckFrame frame{.lead = services_.options.host, .key = key, .absent_receiver = receiver};
   if (is_running) frame.released_flow_count = 0;
-  size_t host_count = 0;
-  VisitRing(*services_.options.membership, receiver, 1, [&](HostId host) {
+  const auto has_run = [&](HostId host) {
+    return host == services_.options.host || peers_.GetBootId(host) != 0;
+  };
+  for (const HostId host : ListLikelyVoters(services_.options, receiver, kVoterCount, has_run))
     transmitter_.Post(host, frame, kPacedDelay);
-    return ++host_count < kWitnessCount + kSpareCount;
-  });
 }
 
 size_t StatusAnnouncer::CountUnacknowledgedSuccesses() const {

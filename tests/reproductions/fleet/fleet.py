@@ -188,6 +188,21 @@ class Fleet:
         groups = json.loads((await self.run_cli(host, "metrics", "--json")).stdout)
         return groups["link"] | groups["store"] | groups["process"] | groups["node"]
 
+    async def recover_hosts(self, *flags: str) -> list[int]:
+        """Runs `coflow recover` on the hosts whose errors ask for it, and returns those."""
+
+        async def recover_host(host: int) -> bool:
+            metrics = json.loads((await self.run_cli(host, "metrics", "--json")).stdout)
+            if metrics["history"]["state"] != "needs_recovery":
+                return False
+            result = await self.run_cli(host, "recover", *flags)
+            log_step(f"{metrics['history']['message']}\n{(result.stdout + result.stderr).strip()}")
+            return True
+
+        hosts = list(self.daemons)
+        results = await asyncio.gather(*map(recover_host, hosts))
+        return [host for host, has_asked in zip(hosts, results) if has_asked]
+
     async def get_all_metrics(self) -> dict[int, dict[str, Any]]:
         hosts = list(self.daemons)
         return dict(zip(hosts, await asyncio.gather(*map(self.get_metrics, hosts))))

@@ -179,9 +179,11 @@ class Operator:
             backups = await asyncio.gather(*(self.save_backup(h, backup_kind) for h in hosts))
             load.snapshots.update(zip(hosts, backups))
             await asyncio.sleep(rng.uniform(1, 10))
-        else:  # Consecutive hosts are each other's witnesses.
+        else:  # A host, its voters, and then the next ids.
             first_index, count = rng.randrange(len(cluster.hosts)), rng.randint(2, 10)
-            hosts = (cluster.hosts * 2)[first_index:][: min(count, len(cluster.hosts))]
+            hosts = (cluster.hosts * 2)[first_index:]
+            voters = [host for host in await cluster.get_voters(hosts[0]) if host in hosts]
+            hosts = list(dict.fromkeys([hosts[0], *voters, *hosts]))[:count]
         await self.replace_disks(rng, hosts, [host for host in hosts if host in load.snapshots])
         if rng.random() < 0.5:
             await self.recover_early(rng)

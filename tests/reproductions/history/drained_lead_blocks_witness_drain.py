@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Promise O1: a drain ends once the host can be removed.
 
-A coflow of lead 0 completes, and receiver 6 releases it. The lead is drained with exit status 0,
+A coflow of lead 0 completes, and its receiver releases it. The lead is drained with exit status 0,
 which shows that the receiver has recorded the success, and is removed. Later the receiver is
-stopped, and the lead's former witness, host 2, is restarted and drained. --control keeps the
+stopped, and a former witness of the lead is restarted and drained. --control keeps the
 receiver running. With --old-daemon, the receiver keeps running that coflowd of 0.5.0 instead, as
 during a rolling upgrade, and the witness is not restarted.
 """
@@ -14,7 +14,7 @@ import signal
 
 import support
 
-LEAD, WITNESS, SENDER, RECEIVER = 0, 2, 4, 6
+LEAD = 0
 
 
 async def drain_host(cluster, host):
@@ -30,13 +30,15 @@ async def run_scenario(cluster, options):
     cluster.daemon_path = options.old_daemon or daemon_path
     await cluster.start_cluster(10)
     cluster.daemon_path = daemon_path
-    for host in range(RECEIVER) if options.old_daemon else []:
+    voters = list(range(1, 8)) if options.old_daemon else await cluster.get_voters(LEAD)
+    witness, sender, receiver = voters[1], voters[3], voters[5]
+    for host in range(receiver) if options.old_daemon else []:
         await cluster.restart_node(host, signal.SIGTERM)
         support.require(await cluster.wait_for_repair(30) == {}, "the upgrade failed")
 
-    coflow = await cluster.create_coflow(LEAD, 1, [[0, RECEIVER, SENDER]], timeout=30)
-    ends = [await coflow.start_call(LEAD, "open"), await coflow.start_send(SENDER, 0, RECEIVER)]
-    ends += [await coflow.start_call(RECEIVER, "release")]
+    coflow = await cluster.create_coflow(LEAD, 1, [[0, receiver, sender]], timeout=30)
+    ends = [await coflow.start_call(LEAD, "open"), await coflow.start_send(sender, 0, receiver)]
+    ends += [await coflow.start_call(receiver, "release")]
     support.require(all("error" not in end for end in ends), f"the coflow failed: {ends}")
     support.require(await drain_host(cluster, LEAD), "the drain of the lead failed")
     await cluster.stop_node(LEAD, signal.SIGTERM)
@@ -48,10 +50,10 @@ async def run_scenario(cluster, options):
 
     if not options.old_daemon:
         if not options.control:
-            await cluster.stop_node(RECEIVER, signal.SIGTERM)
-        await cluster.restart_node(WITNESS, signal.SIGTERM)
+            await cluster.stop_node(receiver, signal.SIGTERM)
+        await cluster.restart_node(witness, signal.SIGTERM)
         await asyncio.sleep(2)
-    return [] if await drain_host(cluster, WITNESS) else ["the drain of the witness does not end"]
+    return [] if await drain_host(cluster, witness) else ["the drain of the witness does not end"]
 
 
 parser = support.create_parser(__doc__)

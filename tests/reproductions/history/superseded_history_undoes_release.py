@@ -6,7 +6,8 @@ a flow. Host 0 loses its disk, and the old voters return without knowing of the 
 must fail with a remedy, and must not deliver the flow after that remedy either. The hosts that know
 of the recovery are by then:
 
-  down      of five hosts; the old voters were in removed_host_ids, as docs/operations.md says
+  down      of five hosts. `recover` must refuse while the old voters are only missing from the
+            cluster file. If they are stopped, the operator then lists them in removed_host_ids
   removed   of nine hosts, from the cluster file
   emptied   of nine hosts
 
@@ -31,32 +32,39 @@ async def wait_for_startup(cluster: support.Cluster, host: int) -> None:
         await asyncio.sleep(0.2)
 
 
-async def recover_host(cluster: support.Cluster, old_voters: list[int], others: list[int]) -> None:
-    if len(others) < len(old_voters):
-        cluster.write_cluster_file(omitted_hosts=old_voters, removed_host_ids=old_voters)
-        for host in [0, *others]:
-            exit_status, output = await cluster.run_command("reload", host=host)
-            support.require(exit_status == 0, f"reload: {output}")
+async def recover_host(cluster: support.Cluster, **settings: list[int]) -> tuple[int, str]:
+    cluster.write_cluster_file(**settings)
     await cluster.restart_node(0)
     await wait_for_startup(cluster, 0)
-    exit_status, output = await cluster.run_command("recover", host=0)
-    support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
+    return await cluster.run_command("recover", host=0)
 
 
 async def run_case(
     cluster: support.Cluster, order: str, fault: str, is_control: bool, coflow_id: int
 ) -> list[str]:
-    old_voters, others = ([1, 2, 3], [4]) if order == "down" else ([1, 2, 3, 4], [5, 6, 7, 8])
-    await cluster.start_cluster(1 + len(old_voters) + len(others))
-    coflow = await cluster.create_coflow(0, coflow_id, [[0, 0, 1]], timeout=5)
+    host_count, old_voter_count = (5, 3) if order == "down" else (9, 4)
+    cluster.set_link_faults("dropped", [])
+    await cluster.start_cluster(host_count)
+    old_voters = (await cluster.get_voters(0))[:old_voter_count]
+    others = [host for host in cluster.hosts[1:] if host not in old_voters]
+    coflow = await cluster.create_coflow(0, coflow_id, [[0, 0, old_voters[0]]], timeout=5)
     await coflow.start_call(0, "open")
-    support.require("error" not in await coflow.start_send(1, 0, 0), "send failed")
+    support.require("error" not in await coflow.start_send(old_voters[0], 0, 0), "send failed")
     await cluster.wait_for_repair(30)
     links = list(itertools.product(old_voters, [0, *others]))
     cluster.set_link_faults("dropped", links + [(b, a) for a, b in links])
     for host in old_voters if fault == "stopped" else []:
         await cluster.stop_node(host)
-    await recover_host(cluster, old_voters, others)
+    settings = {}
+    if order == "down":
+        exit_status, output = await recover_host(cluster, omitted_hosts=old_voters)
+        if exit_status == 0 or "removed_host_ids" not in output:
+            return [f"{order}, {fault}: recover without most registrars: {output}"]
+        if fault == "partitioned":
+            return []
+        settings = {"omitted_hosts": old_voters, "removed_host_ids": old_voters}
+    exit_status, output = await recover_host(cluster, **settings)
+    support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
     support.require("error" not in await coflow.start_call(0, "release"), "release failed")
 
     await cluster.stop_node(0)

@@ -485,6 +485,12 @@ class Cluster:
             return "down"
         return json.loads(output).get("history", {"state": "ready"})["state"]  # 0.6.0 has none.
 
+    async def get_voters(self, host: int) -> list[int]:
+        """Returns the witnesses, and then the spares; none if the host is down or of 0.6.0."""
+        exit_status, output = await self.run_command("metrics", "--json", host=host, timeout=10)
+        history = json.loads(output).get("history", {}) if exit_status == 0 else {}
+        return history.get("witnesses", []) + history.get("spares", [])
+
     async def recover_hosts(self, *flags, hosts=None):
         """Runs `coflow recover` on each host that asks for it, until all are ready."""
         end_time, outputs = time.monotonic() + 60, {}

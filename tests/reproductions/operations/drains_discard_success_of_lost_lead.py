@@ -1,19 +1,19 @@
 #!/usr/bin/python3
 """O1, S10, B4: drains exit with 0 although their hosts have the only record of a lost lead's success.
 
-Host 4 syncs its flow and is stopped. The coflow then completes, and the last Send succeeds. The lead, host 0,
+A receiver syncs its flow and is stopped. The coflow then completes, and the last Send succeeds. The lead, host 0,
 is lost and declared removed. Its three witnesses are drained and removed in turn, each with exit status 0.
-Host 4 starts again with its disk intact. With --control, three other hosts are drained instead.
+The receiver starts again with its disk intact. With --control, three other hosts are drained instead.
 """
 
+import json
 import signal
 import time
 
 from support import require_condition, run_scenario
 
 HOST_COUNT = 11
-LEAD, RECEIVER, OTHER_RECEIVER, SENDER = 0, 4, 5, 6
-LEAD_WITNESSES, OTHER_HOSTS = [1, 2, 3], [8, 9, 10]
+LEAD = 0
 
 
 def check_drains(cluster, options):
@@ -33,26 +33,29 @@ def check_drains(cluster, options):
 
     cluster.start_hosts(hosts)
     require_condition(cluster.wait_for_repair(), "the cluster did not become ready")
-    flows = [coflow.ExpectedFlow(0, RECEIVER), coflow.ExpectedFlow(1, OTHER_RECEIVER)]
+    history = json.loads(cluster.run_command(LEAD, "metrics", "--json").stdout)["history"]
+    lead_witnesses, (receiver, other_receiver, sender, _) = history["witnesses"], history["spares"]
+    other_hosts = sorted(set(hosts) - {LEAD, *lead_witnesses, *history["spares"]})
+    flows = [coflow.ExpectedFlow(0, receiver), coflow.ExpectedFlow(1, other_receiver)]
     spec = cluster.get_client(LEAD).create_spec(1, flows, timeout=5)
     cluster.get_client(LEAD).open(spec, flows)
-    cluster.get_client(SENDER).send(spec, 0, b"payload", RECEIVER)
+    cluster.get_client(sender).send(spec, 0, b"payload", receiver)
     time.sleep(1)
-    cluster.stop_host(RECEIVER)
-    cluster.get_client(SENDER).send(spec, 1, b"other payload", OTHER_RECEIVER).wait(10)
+    cluster.stop_host(receiver)
+    cluster.get_client(sender).send(spec, 1, b"other payload", other_receiver).wait(10)
     print("the lead's status:", cluster.get_client(LEAD).wait(spec).status)
 
     remove_host(LEAD, signal.SIGKILL)
-    for host in OTHER_HOSTS if options.control else LEAD_WITNESSES:
+    for host in other_hosts if options.control else lead_witnesses:
         drained = cluster.run_command(host, "drain", "--timeout", "30s")
         if drained.returncode != 0:
             require_condition(not options.control, f"drain: {drained.stdout}")
             break
         remove_host(host, signal.SIGTERM)
-    cluster.start_host(RECEIVER)
+    cluster.start_host(receiver)
     require_condition(cluster.wait_for_repair(), "the gauges are not 0 after the receiver's start")
     time.sleep(10)
-    if error := cluster.check_flow(RECEIVER, spec, b"payload"):
+    if error := cluster.check_flow(receiver, spec, b"payload"):
         return f"the flow of a complete coflow cannot be read: {error}"
     return None
 
