@@ -18,7 +18,51 @@ Result<> CheckPayloadRange(uint64_t offset, uint64_t count, uint64_t payload_siz
                    payload_size);
 }
 
+// Lets std::allocate_shared allocate `trailer->size()` bytes after its object, and stores their
+// address in `trailer`.
+template <typename T>
+struct TrailerAllocator {
+  using value_type = T;  // NOLINT(readability-identifier-naming): allocators require the names.
+
+  explicit TrailerAllocator(MutableBytes* bytes) : trailer(bytes) {}
+  template <typename Other>  // NOLINTNEXTLINE(google-explicit-constructor)
+  TrailerAllocator(const TrailerAllocator<Other>& other) : trailer(other.trailer) {}
+
+  T* allocate(size_t count) {  // NOLINT(readability-identifier-naming)
+    auto* block = static_cast<T*>(operator new(count * sizeof(T) + trailer->size()));
+    *trailer = {reinterpret_cast<std::byte*>(block + count), trailer->size()};
+    return block;
+  }
+  // NOLINTNEXTLINE(readability-identifier-naming)
+  void deallocate(T* block, size_t /*count*/) { operator delete(block); }
+  bool operator==(const TrailerAllocator& /*other*/) const { return true; }
+
+  MutableBytes* trailer;  // Valid only until the allocation.
+};
+
+class TrailerPayload final : public Payload {
+ public:
+  explicit TrailerPayload(const MutableBytes* trailer) : bytes_(*trailer) {}
+
+  [[nodiscard]] uint64_t GetSize() const override { return bytes_.size(); }
+  Result<> Read(uint64_t offset, MutableBytes destination) const override {
+    return ReadBytes(bytes_, offset, destination);
+  }
+  [[nodiscard]] Bytes GetResidentBytes() const override { return bytes_; }
+
+ private:
+  Bytes bytes_;
+};
+
 }  // namespace
+
+PayloadRef CopyPayload(Bytes bytes) {
+  MutableBytes trailer(const_cast<std::byte*>(bytes.data()), bytes.size());
+  PayloadRef payload =
+      std::allocate_shared<TrailerPayload>(TrailerAllocator<TrailerPayload>(&trailer), &trailer);
+  CopyBytes(bytes, trailer.data());
+  return payload;
+}
 
 class PayloadSlice final : public Payload {
  public:

@@ -69,6 +69,9 @@ using PayloadRef = std::shared_ptr<const Payload>;
 // Returns `payload` if its bytes are resident, and otherwise a copy of it in memory.
 Result<PayloadRef> MakeResident(PayloadRef payload);
 
+// A copy of `bytes` in one allocation.
+PayloadRef CopyPayload(Bytes bytes);
+
 class PayloadSlice;
 
 // Makes slices that share one allocation, which lives as long as any of them.

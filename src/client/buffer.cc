@@ -16,7 +16,7 @@ Buffer AdoptContainer(Container container) {
 }  // namespace
 
 Buffer::Buffer(std::span<const std::byte> bytes)
-    : Buffer(BufferConverter::MakeBuffer(MemoryPayload::Copy(bytes))) {}
+    : Buffer(BufferConverter::MakeBuffer(CopyPayload(bytes))) {}
 
 Buffer::Buffer(std::string text) : Buffer(AdoptContainer(std::move(text))) {}
 

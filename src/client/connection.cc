@@ -197,7 +197,7 @@ void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_t
 }
 
 void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler,
-                                bool needs_notice) {
+                                bool needs_notice, bool can_wait) {
   if (dispatcher_->IsInherited()) return;
   const auto self = shared_from_this();  // `handler` may destroy the client before this returns.
   const Time now = Clock::now();
@@ -230,11 +230,19 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   if (!is_direct) ScheduleDelivery();
   if (is_direct && is_local) local_node_->Flush();
   if (is_direct && has_writer && !is_write_blocked_) {
-    if (!dispatcher_->IsCurrentThread() || writer_.GetQueuedBytes() >= kBatchBytes) FlushWriter();
+    if (!(can_wait || dispatcher_->IsCurrentThread()) || writer_.GetQueuedBytes() >= kBatchBytes)
+      FlushWriter();
     if (writer_.GetQueuedBytes() > 0) is_write_needed_ = true;
   }
   if (has_writer) ReleaseWriter();
   if (!EventDispatcher::IsInCallback()) disposer_.FreeRequests();
+}
+
+void DaemonConnection::SendAnswer(AnswerRequest answer, bool can_wait) {
+  if (!local_node_ || !is_connected_ || backlog_bytes_ != 0 || dispatcher_->IsInherited())
+    return Transmit(0, std::move(answer), nullptr, /*needs_notice=*/false, can_wait);
+  local_node_->Enqueue(0, std::move(answer));
+  can_wait ? local_node_->ScheduleFlush() : local_node_->Flush();
 }
 
 void DaemonConnection::RunAt(Time time, std::function<void()> callback) {
@@ -539,6 +547,12 @@ void DaemonConnection::HandleReply(uint64_t request_id, NodeReply reply) {
     return admission_gate_.SetLimits(std::move(*limits));
   }
   if (!submissions_.IsEmpty()) AcceptSubmissions();
+  // A service only queues a call, which runs none of the job's code and so needs no Delivery.
+  if (std::holds_alternative<ServiceCall>(reply) && !session_.HasDeliveries() &&
+      next_delivery_index_ == deliveries_.size()) {
+    if (const ReplyHandler* handler = session_.FindServiceHandler(request_id))
+      return (*handler)(std::move(reply));
+  }
   const Time now = Clock::now();
   // The session may already have ended the gather, which then has no further callback.
   if (const auto report_time = FindReportTime(reply)) RecordCallbackDelay(now, *report_time);

@@ -47,6 +47,9 @@ class DaemonConnection final : public EventHandler,
   void Continue(uint64_t request_id, ClientRequest request) {
     Transmit(request_id, std::move(request), nullptr);
   }
+  // The same for an answer. With `can_wait`, it leaves with the next request of this thread, or
+  // else once the loop's thread runs.
+  void SendAnswer(AnswerRequest answer, bool can_wait);
   // Blocks until the socket has taken every request, the connection is lost, or `deadline`.
   void WaitUntilWritten(Time deadline) const;
   void RunAt(Time time, std::function<void()> callback);
@@ -88,7 +91,7 @@ class DaemonConnection final : public EventHandler,
   Result<ipc::Descriptor> ConnectSocket();
   uint64_t AllocateRequestId(const ClientRequest& request);
   void Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler,
-                bool needs_notice = false);
+                bool needs_notice = false, bool can_wait = false);
   std::optional<StandbyNotifier::Timer> PrepareNotice(Time now, const ClientRequest& request,
                                                       NoticeMode mode, ReplyHandler& handler);
   void StartNoticeTimers(const StandbyNotifier::Timer& standby_timer);

@@ -39,6 +39,11 @@ class GatherSession {
   [[nodiscard]] Time GetNextTimeout() const {
     return timers_.empty() ? kNever : timers_.begin()->first;
   }
+  // Null unless `request_id` is that of a service.
+  [[nodiscard]] const ReplyHandler* FindServiceHandler(uint64_t request_id) const {
+    const auto found = services_.find(request_id);
+    return found == services_.end() ? nullptr : &found->second.handler;
+  }
   [[nodiscard]] bool IsNodeRestarting() const { return is_node_restarting_; }
   [[nodiscard]] size_t GetRequestCount() const { return gathers_.size() + services_.size(); }
 

@@ -25,6 +25,8 @@ class LocalNode {
   virtual void Enqueue(uint64_t request_id, ClientRequest request) = 0;
   // Has the node handle the queued requests, on this thread if that saves a wake-up. Never waits.
   virtual void Flush() = 0;
+  // The same, but on the loop's thread, unless a Flush comes first.
+  virtual void ScheduleFlush() = 0;
   virtual std::vector<HostInfo> ListHosts() = 0;
   // Finishes the node's gathers and calls, for which it waits until `drain_deadline`. Then makes
   // its state durable and closes its sockets and files.

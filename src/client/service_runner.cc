@@ -5,6 +5,15 @@
 #include "client/buffer.h"
 
 namespace coflow {
+namespace {
+
+// An answer that waits for others wakes a spare thread, which sends it if the next handler blocks.
+// That costs about as much as sending this many answers by themselves.
+constexpr size_t kMinBatchQueueSize = 6;
+// Beside a longer handler, sending each answer at once costs little.
+constexpr Duration kMaxBatchedHandlerTime = std::chrono::microseconds(30);
+
+}  // namespace
 
 struct Request::State {
   State(std::shared_ptr<ServiceRunner> owner, ServiceCall service_call)
@@ -254,18 +263,22 @@ void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result, bool
   if (std::exchange(call.is_answered, true)) return;
   cancel_callbacks.swap(call.cancel_callbacks);
   unanswered_calls_.erase(call.call.call_id);
-  cancel_deadlines_.erase({call.call.deadline, call.call.call_id});
+  if (!cancel_callbacks.empty() || call.is_cancelled)
+    cancel_deadlines_.erase({call.call.deadline, call.call.call_id});
   if (call.holds_worker) --started_count_;
   if (concurrency_ != 0) WakeWorker();
   ++sending_count_;
+  has_batch_ = (has_batch_ || queue_.size() >= kMinBatchQueueSize) && CanStartCall() &&
+               EventDispatcher::IsInBlockingTask();
+  const bool has_batch = has_batch_;
   lock.unlock();
-  SendAnswer(call, std::move(result), is_declined);
+  SendAnswer(call, std::move(result), is_declined, has_batch);
   --sending_count_;
   StopIfDrained();
 }
 
 void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> result,
-                               bool is_declined) const {
+                               bool is_declined, bool has_batch) const {
   if (!result) {
     Error& error = result.error();
     error.message.resize(std::min(error.message.size(), kMaxShardErrorBytes));
@@ -278,7 +291,8 @@ void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> re
                        .is_declined = is_declined};
   if (auto valid = Validate(answer); !valid) answer.result = tl::unexpected(valid.error());
   if (answer.result) answer.checksum = ComputeChecksum((*answer.result)->GetResidentBytes());
-  connection_->Continue(0, std::move(answer));
+  const bool can_wait = has_batch && answer.end_time - answer.start_time < kMaxBatchedHandlerTime;
+  connection_->SendAnswer(std::move(answer), can_wait);
 }
 
 void ServiceRunner::Retire(Time deadline) {

@@ -83,7 +83,8 @@ class ServiceRunner final : public BlockingTask,
   // Runs the handler until no call can start.
   void Run() override;
   void RunHandler(Request request);
-  void SendAnswer(const Request::State& call, Result<PayloadRef> result, bool is_declined) const;
+  void SendAnswer(const Request::State& call, Result<PayloadRef> result, bool is_declined,
+                  bool has_batch) const;
   void StopIfDrained();
   void Stop();
 
@@ -113,6 +114,7 @@ class ServiceRunner final : public BlockingTask,
   ThreadReservation threads_;  // Null once the handler has been destroyed.
   std::condition_variable stop_progress_;
   bool is_unregistered_ = false;  // The StopRequest has been submitted.
+  bool has_batch_ = false;        // So many calls have waited that their answers leave together.
   uint32_t runner_count_ = 0;     // Calls of Run that are scheduled or running.
   uint32_t started_count_ = 0;    // Unanswered calls that have left `queue_` for a worker.
   std::deque<std::shared_ptr<Request::State>> queue_;

@@ -90,6 +90,9 @@ class ClientSession {
   void TakeDeliveries(std::vector<Delivery>& deliveries);
 
   [[nodiscard]] bool HasDeliveries() const { return !deliveries_.empty(); }
+  [[nodiscard]] const ReplyHandler* FindServiceHandler(uint64_t request_id) const {
+    return gathers_.FindServiceHandler(request_id);
+  }
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
   [[nodiscard]] bool IsNodeRestarting() const { return gathers_.IsNodeRestarting(); }
   [[nodiscard]] size_t GetRequestCount() const {

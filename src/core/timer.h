@@ -22,6 +22,8 @@ class TimerQueue {
     const Time time = GetFirstTime(exact_heap_);
     return lazy_heap_.empty() ? time : std::min(time, lazy_heap_.front().time + kLazyTimerSlack);
   }
+  [[nodiscard]] Time GetNextExactTime() const { return GetFirstTime(exact_heap_); }
+  [[nodiscard]] Time GetNextLazyTime() const { return GetFirstTime(lazy_heap_); }
   // Fires the earliest timer if it is due. The callback may destroy its own timer.
   bool FireNext(Time now);
 

@@ -57,7 +57,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     // The node retains a reply until its deadline, and its quota counts only the reply's size.
     auto* answer = std::get_if<AnswerRequest>(&request);
     if (answer != nullptr && answer->result && (*answer->result)->IsPartOfLargerOwner()) {
-      answer->result = MemoryPayload::Copy((*answer->result)->GetResidentBytes());
+      answer->result = CopyPayload((*answer->result)->GetResidentBytes());
     }
     requests_.Push({request_id, std::move(request)});
   }
@@ -70,6 +70,8 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     RunIteration({});
     if (runtime_ && runtime_->HasLocalReplies()) ScheduleIteration();
   }
+
+  void ScheduleFlush() override { ScheduleIteration(); }
 
   std::vector<HostInfo> ListHosts() override {
     const NodeLock lock(*this);

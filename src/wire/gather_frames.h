@@ -200,9 +200,9 @@ struct ReplyFrame {
   }
 };
 
-// An upper bound on the encoded size of a ReplyFrame that a whole reply follows.
+// An upper bound on the encoded size of a ReplyFrame that a whole reply follows, unless it has
+// an `optional_wait_us`.
 inline constexpr size_t kMaxReplyHeaderBytes = 33;
-inline constexpr size_t kMaxOptionalWaitBytes = 5;  // In addition, unless that field is 0.
 
 enum class CallProgress : uint8_t {
   kUnknown,  // The host has no such call, and needs the request's body.

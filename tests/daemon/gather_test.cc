@@ -172,6 +172,32 @@ TEST_P(GatherApiTest, ABlockedHandlerStopsNeitherItsClientNorItsNode) {
   GetClient(0).StopServing("blocking");
 }
 
+TEST_P(GatherApiTest, ABlockedHandlerHoldsBackNoEarlierAnswerOfItsBatch) {
+  constexpr int kShardCount = 16;
+  constexpr int kAnswerCount = 3;
+  const auto call_count = std::make_shared<std::atomic<int>>(0);
+  const auto reply_count = std::make_shared<std::atomic<int>>(0);
+  Serve(1, [call_count, reply_count](const Request& request) {
+    if (const int index = (*call_count)++; index % kShardCount == kAnswerCount) {
+      EXPECT_TRUE(WaitUntil([&] { return *reply_count == index; }));
+    }
+    request.Reply("reply");
+  });
+  // The node delivers calls ahead only once it knows that they are short.
+  for (int round = 0; round < 3; ++round) {
+    std::promise<Status> ended;
+    std::future<Status> future = ended.get_future();
+    GetClient(0).GatherAsync(
+        MakeGather(std::vector<std::vector<HostId>>(kShardCount, {1})),
+        [reply_count](const Reply& /*reply*/) { ++*reply_count; },
+        [&](const Result<GatherUpdate>& update) {
+          if (!update || IsTerminal(update->status))
+            std::promise(std::move(ended)).set_value(update ? update->status : Status::kMissed);
+        });
+    EXPECT_EQ(future.get(), Status::kComplete);
+  }
+}
+
 TEST_P(GatherApiTest, ARequestThatIsCancelledInTheQueueNeverReachesTheHandler) {
   std::latch released(1);
   std::atomic<int> run_count = 0;

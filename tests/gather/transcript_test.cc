@@ -80,6 +80,90 @@ TEST_F(SenderTranscriptTest, RetriesGetProgressOrTheSameReplyFromOneRun) {
   EXPECT_EQ(calls.size(), 1);
 }
 
+TEST_F(SenderTranscriptTest, ReplyThatLeftWithoutATransferCanBeGrantedAgain) {
+  RequestFrame request = MakeRequest();
+  request.granted_size = 4000;
+  transcript.Feed(kLead, request);
+  Answer(0, 4000);
+  EXPECT_THAT(transcript.ListOutput(),
+              ElementsAre("ReplyFrame to 1", "DataFrame to 1", "DataFrame to 1"));
+  EXPECT_FALSE(transcript.GetHost().GetNode().HasUnfinishedCalls());
+
+  const GrantFrame grant{.key = request.gather.GetKey(), .range = {2000, 3000}, .time_left = 890ms};
+  transcript.Feed(kLead + 1, grant);
+  EXPECT_THAT(transcript.ListFrames<DataFrame>(kLead), IsEmpty());
+  transcript.Feed(kLead, grant);
+  const std::vector<DataFrame> frames = transcript.ListFrames<DataFrame>(kLead);
+  ASSERT_EQ(frames.size(), 1);
+  const PayloadRef reply = *MakeResident(MakeTestPayload(0, 4000));
+  EXPECT_EQ(frames[0].offset, 2000);
+  EXPECT_EQ(AsText(frames[0].payload), AsText(reply->GetResidentBytes().subspan(2000, 1000)));
+  EXPECT_EQ(transcript.GetHost().GetMetrics().payload_bytes_retransmitted, 1000);
+  EXPECT_FALSE(transcript.GetHost().GetNode().HasUnfinishedCalls());
+
+  transcript.RunFor(3s);
+  EXPECT_EQ(transcript.GetHost().GetMetrics().cached_calls, 0);
+}
+
+class FastServiceTranscriptTest : public SenderTranscriptTest {
+ protected:
+  void SetUp() override {
+    SenderTranscriptTest::SetUp();
+    for (size_t index = 0; index < 100; ++index) {
+      StartCall();
+      Answer(index, 100);
+    }
+  }
+  void StartCall() {
+    RequestFrame request = MakeRequest(calls.size() + 1);
+    request.body->ack_delay_us = 2000;
+    transcript.Feed(kLead, request);
+  }
+  // For the 5 ms after a call has started.
+  size_t CountAcknowledgements() {
+    transcript.RunFor(5ms);
+    return transcript.ListFrames<CallProgressFrame>(kLead).size();
+  }
+};
+
+TEST_F(FastServiceTranscriptTest, CallIsAcknowledgedOnlyInAWakeUpThatHasAnotherCause) {
+  StartCall();
+  EXPECT_EQ(CountAcknowledgements(), 0);
+  transcript.Feed(kLead + 1, PingFrame{.nonce = 1});
+  EXPECT_TRUE(transcript.ListFrames<CallProgressFrame>(kLead).at(0).is_acknowledgement);
+  // The deadline is punctual from then on.
+  transcript.RunFor(900ms);
+  EXPECT_EQ(transcript.GetHost().GetMetrics().calls_cancelled, 1);
+}
+
+TEST_F(FastServiceTranscriptTest, CallBehindAnotherIsAcknowledgedPunctually) {
+  StartCall();
+  StartCall();
+  EXPECT_EQ(CountAcknowledgements(), 2);
+}
+
+TEST_F(FastServiceTranscriptTest, DeferredCallIsAcknowledgedPunctually) {
+  StartCall();
+  transcript.GetHost().Submit(DeferRequest{calls.back().call_id}, nullptr);
+  EXPECT_EQ(CountAcknowledgements(), 1);
+}
+
+TEST_F(FastServiceTranscriptTest, TwoSlowCallsRestoreTheTimers) {
+  SimulatedHost& host = transcript.GetHost();
+  for (int index = 0; index < 2; ++index) {
+    StartCall();
+    const Time start_time = host.GetLocalTime();
+    transcript.RunFor(1ms);
+    const PayloadRef reply = MakeTestPayload(0, 100);
+    host.Submit(AnswerRequest{calls.back().call_id, start_time, ComputePayloadChecksum(reply),
+                              reply, host.GetLocalTime()},
+                nullptr);
+    transcript.RunFor(1ms);
+  }
+  StartCall();
+  EXPECT_EQ(CountAcknowledgements(), 1);
+}
+
 TEST_F(SenderTranscriptTest, RepeatedRequestRunsAgainOnlyAfterADecline) {
   SimulatedHost& host = transcript.GetHost();
   transcript.Feed(kLead, MakeRequest());

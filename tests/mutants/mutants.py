@@ -20,6 +20,7 @@ def insert_before(path: str, anchor: str, code: str) -> Edit:
 
 SESSION = "client/session.cc"
 GATHER_VIEW = "client/gather_view.cc"
+CALL_RESPONDER = "core/gather/call_responder.cc"
 CALL_SERVER = "core/gather/call_server.cc"
 COPY_FRAMES = "core/retention/stored_copy_frames.cc"
 INVENTORY = "core/retention/inventory.cc"
@@ -277,7 +278,7 @@ MUTANTS = [
         "P3/reversal",
         [
             (
-                CALL_SERVER,
+                CALL_RESPONDER,
                 "call.status = sender_.MergeStatus(key, call.status);",
                 "if (shard_index % 2 == 1) call.status = Status::kPending;",
             )
@@ -344,8 +345,8 @@ MUTANTS = [
         [
             insert_before(
                 CALL_SERVER,
-                "auto found = calls_.find(key);",
-                "if (frame.is_retry && calls_.contains(key)) EraseCall(calls_.at(key));",
+                "Call* found = calls_.Find(key);",
+                "if (frame.is_retry && calls_.Find(key)) EraseCall(*calls_.Find(key));",
             )
         ],
     ),

@@ -1,8 +1,7 @@
 // A call is the request for one shard of a gather, at the host that serves it.
 #pragma once
 
-#include <list>
-
+#include "base/intrusive_list.h"
 #include "base/requests.h"
 #include "core/gather/handler_time_model.h"
 #include "core/peer/retry.h"
@@ -33,6 +32,13 @@ enum class SpareReason : uint8_t {
   kNone,
   kRejected,  // This host's plan has rejected it, and has told the lead.
   kHedge,     // Another replica has the call too.
+};
+
+// Whether MessageSender has a message for a call's reply.
+enum class ReplyTransfer : uint8_t {
+  kNone,     // The reply has not been announced, or its announcement had all of it.
+  kOmitted,  // It has left in several datagrams, without one.
+  kCreated,
 };
 
 // The gather's key and the shard's index.
@@ -71,6 +77,10 @@ struct ParentUpdate {
 };
 
 struct Call {
+  // When the call's timer fires, it sets `due_call`.
+  Call(TimerQueue& timers, Call*& due_call)
+      : timer(timers, [this, &due_call] { due_call = this; }) {}
+
   [[nodiscard]] bool IsUnanswered() const { return state <= CallState::kRunning; }
   [[nodiscard]] bool IsDroppedHedge() const {
     return state == CallState::kWaiting && service == nullptr &&
@@ -91,6 +101,10 @@ struct Call {
   bool is_declinable = false;  // These two are those of the RequestBody.
   uint8_t failover_count = 0;
   bool is_trial = false;  // See ServiceHealth.
+  // It is expected to end before a timer would be worth its cost; see WorkerPool::IsFastAndIdle.
+  // Its ack time and its deadline then cause no wake-up. If it does not end, its lead's retry does.
+  bool is_short = false;
+  ReplyTransfer transfer = ReplyTransfer::kNone;
   FailedRun failed_run = FailedRun::kNone;
   Duration rival_time{};  // Of a trial that the lead has cancelled; see GatherStatusFrame.
   // When it is acknowledged, unless its reply has left by then; with `rival_time`, when it ends.
@@ -116,9 +130,13 @@ struct Call {
   ErrorCode error_code = ErrorCode::kInternal;
   uint64_t checksum = 0;
   PayloadRef payload;  // The request until the answer; then the reply, or the error's message.
+  uint64_t payload_size = 0;
   std::unique_ptr<Retry> proposal_retry;  // Of the demotion of a nested gather.
-  // Once the call is not unanswered: its node in CallServer's list of finished calls.
-  std::list<Call*>::iterator eviction_position;
+
+  // These three belong to CallTable.
+  ListLink<Call> eviction_link;
+  ListLink<Call> retention_link;
+  Timer timer;
 };
 
 }  // namespace coflow

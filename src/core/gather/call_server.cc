@@ -1,7 +1,5 @@
 #include "core/gather/call_server.h"
 
-#include <bit>
-
 #include "base/check.h"
 #include "base/error.h"
 #include "base/long_status.h"
@@ -9,31 +7,7 @@
 namespace coflow {
 namespace {
 
-// An upper bound on the encoded size of a CallProgressFrame, without its message.
-constexpr size_t kMaxErrorHeaderBytes = 19;
-// The memory of a call's entries in the tables of this class and of MessageSender.
-constexpr uint64_t kCallOverheadBytes = 2048;
-// The allocator's size classes, or a container's spare capacity, add up to a quarter to a payload.
-constexpr double kPayloadMemoryFactor = 1.25;
-// Sent replies leave the rest of memory_quota to the rest of the process and to free heap pages.
-constexpr double kRetainedQuotaShare = 0.75;
-// Other roles do not displace this share while it fits, so that a lost reply can be sent again.
-constexpr double kMinRetainedQuotaShare = 0.125;
-// Bounds the work of EvictFinishedCalls when many replies are still being sent. It skips more calls
-// for more bytes, so that it has seen every call before the rest of the quota is used up.
-constexpr uint64_t kMinSkippedCallCount = 64;
-constexpr uint64_t kBytesPerSkippedCall = kCallOverheadBytes / 4;
-// With less time left, an unsent reply expires before a check could free it.
-constexpr Duration kMinCheckedTimeLeft = 1s;
-constexpr uint32_t kChecksBeforeReport = 4;
-constexpr size_t kMaxChecksPerTimeout = 1024;
-constexpr Duration kMinCheckInterval = 10ms;
-// Such a reply passes the smallest path MTU, so its loss says nothing about that.
-constexpr size_t kMaxSmallReplyBytes = 256;
-
-uint64_t EstimateMemoryBytes(const PayloadRef& payload) {
-  return payload ? static_cast<uint64_t>(kPayloadMemoryFactor * payload->GetSize()) : 0;
-}
+constexpr size_t kMaxDueCallsPerPoll = 512;
 
 }  // namespace
 
@@ -58,11 +32,7 @@ Result<> CallServer::Serve(RequestHandle handle, uint32_t uid, ServeRequest requ
 
 void CallServer::StopServing(ClientId client, std::optional<uint64_t> request_id) {
   // The cancelled run of a requeued call can still answer, and must not match the next run.
-  const auto renew_call_id = [this](Call& call) {
-    unanswered_calls_.erase({call.deadline, call.call_id});
-    call.call_id = ++last_call_id_;
-    unanswered_calls_.emplace(call.deadline, call.call_id);
-  };
+  const auto renew_call_id = [this](Call& call) { call.call_id = ++last_call_id_; };
   FailCalls(service_table_.Unregister(client, request_id, renew_call_id), "the service stopped");
 }
 
@@ -120,22 +90,23 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     // Any such host can be a relay, which may send nothing until a round trip dates its grants.
     if (grant_expiry == Time::min()) ports_.GetPeers().ProbePeer(gather.lead, kGrantLifetime);
     download = router_.StartDownload(peer, frame, deadline, [&] {
-      return MakeRoomForCall(frame.body->caller_uid, frame.body->offer->size);
+      return quota_.MakeRoomForCall(frame.body->caller_uid, frame.body->offer->size);
     });
     if (download) return;
   }
   // A large payload counts in the quota once it is relayed, so this host's calls take theirs first.
-  const bool is_relay = download && peer == gather.lead;
+  const HostId self = services_.options.host;
+  const bool is_relay = download && peer == gather.lead &&
+                        (frame.targets.front().host != self || frame.targets.back().host != self);
   const bool is_large = payload != nullptr;
   if (is_relay && !is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
   for (size_t index = 0; index < frame.targets.size(); ++index) {
     const auto [host, shard_index] = frame.targets[index];
-    if (host != services_.options.host) continue;
+    if (host != self) continue;
     if (download) {
       HandleTarget(frame, index, {deadline, grant_expiry}, is_read_late, payload);
     } else {
-      SendError(gather.lead, {gather.GetKey(), shard_index}, download.error().code,
-                AsBytes(download.error().message));
+      responder_.SendError(gather.lead, {gather.GetKey(), shard_index}, download.error());
     }
   }
   if (is_relay && is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
@@ -153,43 +124,35 @@ CallVerdict CallServer::JudgeCall(const RequestFrame& frame, Time deadline, bool
   return service.health.JudgeCall(!frame.is_hedge && service.pool.HasSpareWorker());
 }
 
-void CallServer::SendDecline(HostId lead, CallKey key, CallProgress progress) {
-  ++services_.metrics.calls_declined;
-  transmitter_.Post(lead, CallProgressFrame{key.first, key.second, progress});
-}
-
 void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, RequestTimes times,
                               bool is_read_late, PayloadRef& payload) {
   const auto [deadline, grant_expiry] = times;
   const uint16_t shard_index = frame.targets[target_index].shard_index;
   const HostId lead = frame.gather.lead;
   const CallKey key(frame.gather.GetKey(), shard_index);
-  auto found = calls_.find(key);
+  Call* found = calls_.Find(key);
   // A hedge that the queue has dropped never ran, and must not answer for the failover.
-  if (found != calls_.end() && found->second.IsDroppedHedge() && !frame.is_hedge) {
-    EraseCall(found->second);
-    found = calls_.end();
-  }
-  const bool is_new = found == calls_.end();
-  if (is_new && expired_calls_.Contains(frame.gather, frame.issue_time + frame.time_left)) {
+  if (found != nullptr && found->IsDroppedHedge() && !frame.is_hedge)
+    EraseCall(*std::exchange(found, nullptr));
+  const bool is_new = found == nullptr;
+  if (is_new && calls_.HasExpired(frame.gather, frame.issue_time + frame.time_left)) {
     ++services_.metrics.requests_expired;
     return;
   }
   if (is_new && !frame.body) {
     const bool is_arriving = router_.IsDownloading(key.first, shard_index);
-    return transmitter_.Post(
-        lead, CallProgressFrame{key.first, shard_index,
-                                is_arriving ? CallProgress::kRunning : CallProgress::kUnknown});
+    return responder_.SendProgress(lead, key,
+                                   is_arriving ? CallProgress::kRunning : CallProgress::kUnknown);
   }
   const bool is_declinable =
       frame.body && (frame.body->declinable_targets >> target_index & 1) != 0;
   const CallVerdict verdict =
       is_new && is_declinable ? JudgeCall(frame, deadline, is_read_late) : CallVerdict::kRun;
-  if (verdict == CallVerdict::kDecline) return SendDecline(lead, key);
+  if (verdict == CallVerdict::kDecline)
+    return responder_.SendProgress(lead, key, CallProgress::kDeclined);
   const bool is_trial = verdict == CallVerdict::kRunAsTrial;
-  const Result<Call*> started =
-      is_new ? StartCall(frame, key, deadline, payload, is_trial) : &found->second;
-  if (!started) return SendError(lead, key, started.error().code, AsBytes(started.error().message));
+  const Result<Call*> started = is_new ? StartCall(frame, key, deadline, payload, is_trial) : found;
+  if (!started) return responder_.SendError(lead, key, started.error());
   Call& call = **started;
   if (frame.body) call.is_declinable = is_declinable;
   if (!is_new) {
@@ -199,7 +162,7 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
     // The lead still counts on this call, so the proposal or its answer may have been lost.
     if (call.state == CallState::kWaiting && call.spare_reason == SpareReason::kRejected &&
         call.status != Status::kDemoted) {
-      SendProposal(call, {});
+      responder_.SendProposal(call, {});
     }
   }
   // A relayed request without a grant can arrive after the grant that followed it.
@@ -210,77 +173,36 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .service_class = frame.service_class,
                 .expiry = grant_expiry};
-  if (is_trial) return SendDecline(lead, key, CallProgress::kTrial);
+  if (is_trial) return responder_.SendProgress(lead, key, CallProgress::kTrial);
   // A lead that issues the body again has returned from another replica, and expects a response.
   const bool is_reissued = !is_new && frame.body && deadline - frame.time_left > call.arrival_time;
-  if (!frame.is_retry && !is_reissued) return Respond(call);
+  if (!frame.is_retry && !is_reissued) return responder_.Respond(call);
   if (!is_new) {
     // A retry that was already in the socket when the last response left needs no other.
     if (!frame.is_retry || services_.now - services_.socket_delay >= call.response_time)
-      RespondToRetry(call);
+      responder_.RespondToRetry(call);
     return;
   }
   call.response_time = services_.now;
-  transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kStarted});
-}
-
-void CallServer::RespondToRetry(Call& call) {
-  const auto [key, shard_index] = call.key;
-  const HostId lead = call.spec.lead;
-  if (call.IsUnanswered()) return ReportUnansweredCall(call, /*is_acknowledgement=*/false);
-  // A lead that has the announcement grants nothing in its retry.
-  const auto* message = sender_.Find(key, lead, shard_index);
-  if (message != nullptr &&
-      (call.grant.size == 0 || message->GetState() == OutboundTransferState::kQueued)) {
-    ReportQueuedReply(call);
-    if (call.grant.size == 0) return;
-  } else if (call.state == CallState::kAnnounced) {
-    if (++call.retry_count >= 2 && call.payload->GetSize() > kMaxSmallReplyBytes)
-      ports_.GetPeers().CheckPathMtu(lead);
-    // A lead that gets this frame before any reply has lost one.
-    if (ports_.GetPeers().HasCapability(lead, Capability::kHostHealth))
-      transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kRepeated});
-  }
-  Respond(call);
-}
-
-void CallServer::ReportUnansweredCall(Call& call, bool is_acknowledgement) {
-  CallProgressFrame frame{
-      call.key.first, call.key.second,
-      call.state == CallState::kWaiting ? CallProgress::kWaiting : CallProgress::kRunning};
-  frame.remaining_time_us =
-      (call.service == nullptr || call.service->health.CheckStall()
-           ? call.deadline - services_.now
-           : std::min(call.service->pool.EstimateRemainingTime(call), call.timeout)) /
-      1us;
-  frame.is_acknowledgement = is_acknowledgement;
-  call.response_time = services_.now;
-  if (call.rival_time == Duration::zero()) SetAckTime(call, kNever);
-  transmitter_.Post(call.spec.lead, frame);
+  responder_.SendProgress(lead, key, CallProgress::kStarted);
 }
 
 void CallServer::SetAckTime(Call& call, Time time) {
-  if (call.ack_time != kNever) calls_by_ack_time_.erase({call.ack_time, call.key});
   call.ack_time = time;
-  if (time != kNever) calls_by_ack_time_.emplace(time, call.key);
+  call.is_short = false;
+  calls_.Schedule(call);
 }
 
-void CallServer::AcknowledgeCalls() {
-  while (!calls_by_ack_time_.empty() && calls_by_ack_time_.begin()->first <= services_.now) {
-    Call& call = calls_.at(calls_by_ack_time_.begin()->second);
-    SetAckTime(call, kNever);
-    if (call.rival_time > Duration::zero()) {
-      CancelCall(call, call.rival_time);
-    } else if (call.state == CallState::kWaiting && call.is_declinable && call.service != nullptr &&
-               call.service->health.CheckStall()) {
-      SendDecline(call.spec.lead, call.key);
-      EraseCall(call);
-    } else if (call.IsUnanswered()) {
-      ReportUnansweredCall(call, /*is_acknowledgement=*/true);
-    } else if (const auto* message = sender_.Find(call.key.first, call.spec.lead, call.key.second);
-               message != nullptr && message->GetState() == OutboundTransferState::kQueued) {
-      ReportQueuedReply(call, /*is_acknowledgement=*/true);
-    }
+void CallServer::HandleAckTimeout(Call& call) {
+  SetAckTime(call, kNever);
+  if (call.rival_time > Duration::zero()) {
+    CancelCall(call, call.rival_time);
+  } else if (call.state == CallState::kWaiting && call.is_declinable && call.service != nullptr &&
+             call.service->health.CheckStall()) {
+    responder_.SendProgress(call.spec.lead, call.key, CallProgress::kDeclined);
+    EraseCall(call);
+  } else {
+    responder_.Acknowledge(call);
   }
 }
 
@@ -295,18 +217,13 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   const Result<Service*> service =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
   if (!service) return tl::unexpected(service.error());
-  if (auto share = unanswered_counts_.CheckShare(services_.options, body.caller_uid,
-                                                 services_.options.max_coflow_count);
-      !share)
+  if (auto share = quota_.CheckUnansweredShare(body.caller_uid); !share)
     return tl::unexpected(share.error());
-  if (auto room = MakeRoomForCall(body.caller_uid, body.payload.size()); !room)
+  if (auto room = quota_.MakeRoomForCall(body.caller_uid, body.payload.size()); !room)
     return tl::unexpected(room.error());
-  Call& call = calls_[key];
-  call.key = key;
-  call.spec = MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left);
-  call_counts_.Add(call.spec.owner_uid);
-  unanswered_counts_.Add(call.spec.owner_uid);
-  memory_bytes_.Add(call.spec.owner_uid, kCallOverheadBytes);
+  if (!payload) payload = CopyPayload(body.payload);
+  Call& call = calls_.Add(
+      key, MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left), payload);
   call.deadline = deadline;
   call.status = sender_.MergeStatus(key.first, frame.status);
   call.spare_reason = frame.is_hedge || is_trial ? SpareReason::kHedge : SpareReason::kNone;
@@ -322,15 +239,13 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   call.failover_count = body.failover_count;
   call.arrival_time = services_.now;
   // The least ack delay means this iteration, before the handler can crash the process.
-  if (body.ack_delay_us > 0 && !is_trial)
-    SetAckTime(call, services_.now + (body.ack_delay_us - 1) * 1us);
-  calls_by_deadline_.emplace(deadline, key);
-  unanswered_calls_.emplace(deadline, call.call_id);
-  if (!payload) payload = MemoryPayload::Copy(body.payload);
-  unanswered_bytes_.Add(call.spec.owner_uid, kCallOverheadBytes);
-  SetPayload(call, payload);
+  if (body.ack_delay_us > 0 && !is_trial) {
+    call.ack_time = services_.now + (body.ack_delay_us - 1) * 1us;
+    call.is_short = call.service->pool.IsFastAndIdle();
+  }
+  calls_.Schedule(call);
   call.service->queue.AddReplyDelay(body.reply_delay_us * 1us);
-  call.service->queue.Insert(call);
+  call.service->queue.Add(call);
   call.service->RequestPoll();
   return &call;
 }
@@ -353,26 +268,15 @@ void CallServer::UpdateCall(Call& call, Status status, HandlerCost cost, SpareRe
   call.service->RequestPoll();
 }
 
-void CallServer::SendProposal(const Call& call, std::vector<CoflowId> competitors) {
-  transmitter_.Post(call.spec.lead,
-                    GatherProposalFrame{.key = call.key.first,
-                                        .cause = {.host = services_.options.host,
-                                                  .side = PortSide::kEgress,
-                                                  .competitors = std::move(competitors),
-                                                  .bottleneck = Bottleneck::kHandler},
-                                        .shard_index = call.key.second,
-                                        .cost = call.cost});
-}
-
-const Call* CallServer::FindRunningCall(ClientId client, uint64_t call_id) {
+Call* CallServer::FindRunningCall(ClientId client, uint64_t call_id) {
   const Service* service = service_table_.FindServiceOfCall(client, call_id);
   return service == nullptr ? nullptr : service->pool.FindCall(call_id);
 }
 
 void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
-  const Call* running = FindRunningCall(demotion.client, demotion.parent_call_id);
+  Call* running = FindRunningCall(demotion.client, demotion.parent_call_id);
   if (running == nullptr || running->status != Status::kPending || running->proposal_retry) return;
-  Call& call = calls_.at(running->key);
+  Call& call = *running;
   const GatherProposalFrame frame{.key = call.key.first,
                                   .cause = std::move(demotion.cause),
                                   .shard_index = call.key.second,
@@ -389,272 +293,69 @@ void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
 }
 
 void CallServer::RecordNestedCost(ClientId client, uint64_t call_id, const NestedCost& cost) {
-  if (const Call* running = FindRunningCall(client, call_id))
-    calls_.at(running->key).nested_cost.Merge(cost);
-}
-
-bool CallServer::IsUnfinished(const Call& call) {
-  const auto* message = sender_.Find(call.key.first, call.spec.lead, call.key.second);
-  return call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished());
-}
-
-void CallServer::ScheduleReplyCheck(const Call& call, uint32_t count) {
-  if (call.deadline < services_.now + kMinCheckedTimeLeft || !IsUnfinished(call)) return;
-  reply_checks_.push_back(
-      {services_.now + LeadProber::kProbeInterval, call.key, call.call_id, count});
-  reply_check_timer_.SetIfEarlier(reply_checks_.front().time);
-}
-
-void CallServer::CheckUnsentReplies() {
-  for (size_t count = 0; !reply_checks_.empty(); ++count) {
-    const ReplyCheck check = reply_checks_.front();
-    if (check.time > services_.now || count == kMaxChecksPerTimeout)
-      return reply_check_timer_.Set(std::max(check.time, services_.now + kMinCheckInterval));
-    reply_checks_.pop_front();
-    const auto found = calls_.find(check.key);
-    if (found == calls_.end()) continue;
-    Call& call = found->second;
-    if (call.call_id != check.call_id || !IsUnfinished(call)) continue;
-    lead_prober_.ProbeLead(call.spec.lead);
-    // A lead that does not need the reply responds with a cancellation.
-    // The notice that a caller has resumed can be lost, and the caller can pause again.
-    const bool has_paused = call.pause_expiry != Time::min();
-    if (check.count % kChecksBeforeReport == 0 && (has_paused || std::has_single_bit(check.count)))
-      ReportQueuedReply(call);
-    ScheduleReplyCheck(call, check.count + 1);
-  }
-}
-
-void CallServer::ReportQueuedReply(Call& call, bool is_acknowledgement) {
-  // The lead confirms a pause in its response.
-  call.pause_expiry = std::min(call.pause_expiry, services_.now + LeadProber::kProbeInterval);
-  const auto [key, shard_index] = call.key;
-  CallProgressFrame frame{key, shard_index, CallProgress::kQueued};
-  frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
-  frame.is_acknowledgement = is_acknowledgement;
-  transmitter_.Post(call.spec.lead, frame);
+  if (Call* call = FindRunningCall(client, call_id)) call->nested_cost.Merge(cost);
 }
 
 bool CallServer::HasUnfinishedCalls() {
   if (expected_fetch_count_ > 0) return true;
-  return std::ranges::any_of(calls_, [&](const auto& entry) { return IsUnfinished(entry.second); });
+  return std::ranges::any_of(
+      calls_.GetCalls(), [&](const auto& entry) { return responder_.IsUnfinished(*entry.second); });
 }
 
-bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size) {
-  const NodeOptions& options = services_.options;
-  const MemoryBudget& memory = services_.memory;
-  const uint64_t new_bytes =
-      static_cast<uint64_t>(kPayloadMemoryFactor * size) + call_count * kCallOverheadBytes;
-  const auto fits = [&] {
-    return calls_.size() + call_count <= options.max_coflow_count && memory.HasRoom(new_bytes);
-  };
-  const auto can_retain = [&] {
-    return memory.GetUsedBytes() + new_bytes <= kRetainedQuotaShare * memory.quota_bytes ||
-           memory.call_bytes + new_bytes <= kMinRetainedQuotaShare * memory.quota_bytes;
-  };
-  const uint64_t max_skipped_count = kMinSkippedCallCount + size / kBytesPerSkippedCall;
-  const uint64_t share_bytes = GetUserLimit(options, memory.quota_bytes);
-  // Only replies may exceed the share, because those can be evicted for another user.
-  if (call_count > 0 &&
-      unanswered_bytes_.GetCount(uid) + router_.GetDownloadBytes(uid) >= share_bytes) {
-    return false;
-  }
-  const auto exceeds_user_limit = [&] {
-    // Reassembly evicts no unsent reply, so it keeps a quarter of the rest.
-    const uint64_t max_user_bytes = memory.quota_bytes - (memory.quota_bytes - share_bytes) / 4;
-    return GetUserBytes(uid) >= share_bytes && GetUserBytes(uid) + new_bytes > max_user_bytes;
-  };
-  // An evicted call may have to run again, so an unsent reply only makes room for a refused one.
-  const auto can_evict = [&](const Call& call) {
-    if (!IsUnfinished(call)) return true;
-    return new_bytes > 0 && (!fits() || exceeds_user_limit()) &&
-           (call.spec.owner_uid == uid || GetUserBytes(uid) < share_bytes) &&
-           (services_.now < call.pause_expiry || lead_prober_.IsSilent(call.spec.lead));
-  };
-  for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
-    if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count)) {
-      if (new_bytes == 0) return fits();
-      if (exceeds_user_limit()) return false;
-      router_.EvictRelayedPayloads(new_bytes);
-      const bool is_below_count_share =
-          call_counts_.GetCount(uid) < GetUserLimit(options, options.max_coflow_count);
-      if (GetUserBytes(uid) < share_bytes)
-        EvictExcessReplies(is_below_count_share ? call_count : 0, new_bytes);
-      return fits();
-    }
-    Call& call = *finished_calls_.front();
-    if (!can_evict(call)) {
-      ++skipped_count;
-      finished_calls_.splice(finished_calls_.end(), finished_calls_, finished_calls_.begin());
-    } else {
-      ++services_.metrics.calls_evicted;
-      EraseCall(call);
-    }
-  }
-  return true;
-}
-
-void CallServer::EvictExcessReplies(size_t call_count, uint64_t size) {
-  const NodeOptions& options = services_.options;
-  const uint64_t share_bytes = GetUserLimit(options, services_.memory.quota_bytes);
-  const uint64_t share_count = GetUserLimit(options, options.max_coflow_count);
-  const auto has_excess = [&](uint32_t uid) {
-    const bool has_excess_bytes =
-        !services_.memory.HasRoom(size) && GetUserBytes(uid) > share_bytes;
-    const bool has_excess_calls = calls_.size() + call_count > options.max_coflow_count &&
-                                  call_counts_.GetCount(uid) > share_count;
-    return (has_excess_bytes || has_excess_calls) &&
-           call_counts_.GetCount(uid) > unanswered_counts_.GetCount(uid);
-  };
-  while (std::ranges::any_of(memory_bytes_.GetCounts(),
-                             [&](const auto& entry) { return has_excess(entry.first); })) {
-    Call& call = *finished_calls_.front();
-    if (!has_excess(call.spec.owner_uid)) {
-      finished_calls_.splice(finished_calls_.end(), finished_calls_, finished_calls_.begin());
-      continue;
-    }
-    if (IsUnfinished(call)) {
-      const std::string message = fmt::format(
-          "host {} evicted the reply for another user, because the calls of uid {} exceed "
-          "user_quota_share {} of memory_quota_bytes {} or max_coflow_count {}",
-          options.host, call.spec.owner_uid, options.user_quota_share, services_.memory.quota_bytes,
-          options.max_coflow_count);
-      SendError(call.spec.lead, call.key, ErrorCode::kResourceExhausted, AsBytes(message));
-    }
-    ++services_.metrics.calls_evicted;
-    EraseCall(call);
-  }
-}
-
-Result<> CallServer::MakeRoomForCall(uint32_t uid, uint64_t request_size) {
-  if (EvictFinishedCalls(uid, 1, request_size)) return {};
-  return MakeError(ErrorCode::kResourceExhausted,
-                   "host {} already has {} unfinished calls with {} bytes, and uses {} of "
-                   "memory_quota_bytes {}; the calls and requests of uid {} take {} bytes, and "
-                   "user_quota_share is {}",
-                   services_.options.host, calls_.size(), cached_bytes_,
-                   services_.memory.GetUsedBytes(), services_.memory.quota_bytes, uid,
-                   GetUserBytes(uid), services_.options.user_quota_share);
-}
-
-void CallServer::FinishCall(Call& call, CallState state) {
-  unanswered_bytes_.Remove(call.spec.owner_uid,
-                           kCallOverheadBytes + EstimateMemoryBytes(call.payload));
-  SetState(call.state, state);
-  call.service = nullptr;
-  // A reply can also wait at the egress port.
-  if (state != CallState::kAnswered || !ports_.GetEgress().HasOtherQueuedDemand(call.key.first))
-    SetAckTime(call, kNever);
-  unanswered_counts_.Remove(call.spec.owner_uid);
-  unanswered_calls_.erase({call.deadline, call.call_id});
-  call.eviction_position = finished_calls_.insert(finished_calls_.end(), &call);
+void CallServer::HandleDeferral(ClientId client, uint64_t call_id) {
+  if (Call* call = FindRunningCall(client, call_id); call != nullptr && call->is_short)
+    SetAckTime(*call, call->ack_time);
+  service_table_.HandleDeferral(client, call_id);
 }
 
 void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   Call* const answered_call = service_table_.HandleAnswer(client, answer);
   if (answered_call == nullptr) return;
   Call& call = *answered_call;
-  SetPayload(call, nullptr);
-  if (services_.now >= call.deadline || call.rival_time > Duration::zero())
-    return FinishCall(call, CallState::kCancelled);
+  calls_.SetPayload(call, nullptr);
+  if (services_.now >= call.deadline || call.rival_time > Duration::zero()) {
+    calls_.Finish(call, CallState::kCancelled);
+    return SetAckTime(call, kNever);
+  }
   if (!answer.is_declined) call.failed_run = FailedRun::kReturned;
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
-  if (!reply) {
-    if (IsTruncatedStatus(reply.error().message)) {
-      // A bridge fetches it at once. A library's caller, or one that has failed over, never does.
-      constexpr Duration kFetchTimeout = 1s;
-      ++expected_fetch_count_;
-      fetch_timer_.Set(std::max(std::min(call.deadline, services_.now + kFetchTimeout),
-                                fetch_timer_.IsSet() ? fetch_timer_.GetTime() : services_.now));
-    }
-    FailCall(call, reply.error());
-    if (answer.is_declined) EraseCall(call);
-    return;
-  }
-  if (const uint64_t size = (*reply)->GetSize();
-      !EvictFinishedCalls(call.spec.owner_uid, 0, size)) {
-    return FailCall(call, {ErrorCode::kResourceExhausted,
-                           fmt::format("a reply of {} bytes exceeds what memory_quota leaves on "
-                                       "host {}, which holds {} bytes of other calls",
-                                       size, services_.options.host, cached_bytes_)});
-  }
-  FinishCall(call, CallState::kAnswered);
-  SetPayload(call, std::move(*reply));
+  if (!reply) return HandleFailedAnswer(call, reply.error(), answer.is_declined);
+  if (auto room = quota_.MakeRoomForReply(call.spec.owner_uid, (*reply)->GetSize()); !room)
+    return FailCall(call, room.error());
+  calls_.Finish(call, CallState::kAnswered);
+  calls_.SetPayload(call, std::move(*reply));
   call.checksum = answer.checksum;
-  Respond(call);
-  ScheduleReplyCheck(call, 1);
+  // A reply can also wait at the egress port.
+  if (!ports_.GetEgress().HasOtherQueuedDemand(call.key.first)) call.ack_time = kNever;
+  responder_.Respond(call);
+  if (call.state == CallState::kAnswered) calls_.Schedule(call);
+  responder_.WatchUnsentReply(call);
 }
 
-void CallServer::SetPayload(Call& call, PayloadRef payload) {
-  if (call.payload) cached_bytes_ -= call.payload->GetSize();
-  memory_bytes_.Add(call.spec.owner_uid, EstimateMemoryBytes(payload));
-  memory_bytes_.Remove(call.spec.owner_uid, EstimateMemoryBytes(call.payload));
-  if (call.IsUnanswered()) {
-    unanswered_bytes_.Add(call.spec.owner_uid, EstimateMemoryBytes(payload));
-    unanswered_bytes_.Remove(call.spec.owner_uid, EstimateMemoryBytes(call.payload));
+void CallServer::HandleFailedAnswer(Call& call, const Error& error, bool is_declined) {
+  if (IsTruncatedStatus(error.message)) {
+    // A bridge fetches it at once. A library's caller, or one that has failed over, never does.
+    constexpr Duration kFetchTimeout = 1s;
+    ++expected_fetch_count_;
+    fetch_timer_.Set(std::max(std::min(call.deadline, services_.now + kFetchTimeout),
+                              fetch_timer_.IsSet() ? fetch_timer_.GetTime() : services_.now));
   }
-  services_.memory.call_bytes = memory_bytes_.GetTotal();
-  call.payload = std::move(payload);
-  if (call.payload) cached_bytes_ += call.payload->GetSize();
+  FailCall(call, error);
+  if (is_declined) EraseCall(call);
 }
 
 void CallServer::FailCall(Call& call, const Error& error) {
-  FinishCall(call, CallState::kFailed);
+  calls_.Finish(call, CallState::kFailed);
+  SetAckTime(call, kNever);
   call.error_code = error.code;
-  SetPayload(call, MemoryPayload::Copy(AsBytes(error.message)));
-  Respond(call);
+  calls_.SetPayload(call, CopyPayload(AsBytes(error.message)));
+  responder_.Respond(call);
 }
 
-void CallServer::Respond(Call& call) {
-  if (call.state == CallState::kFailed) {
-    SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes(),
-              call.failed_run, call.nested_cost.failover_count);
-  } else if (call.HasReply() && call.payload->GetSize() >= call.min_announced_size) {
-    SendReply(call);
-  }
-}
-
-void CallServer::SendReply(Call& call) {
-  const auto [key, shard_index] = call.key;
-  const HostId lead = call.spec.lead;
-  const Bytes bytes = call.payload->GetResidentBytes();
-  call.status = sender_.MergeStatus(key, call.status);
-  const ReplyFrame frame{
-      .key = key,
-      .shard_index = shard_index,
-      .status = call.status,
-      .size = bytes.size(),
-      .checksum = call.checksum,
-      .handler_time_us = call.handler_time_us,
-      .queue_time_us = call.queue_time_us,
-      .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us)};
-  const size_t header_size =
-      kMaxReplyHeaderBytes + (frame.optional_wait_us > 0 ? kMaxOptionalWaitBytes : 0);
-  SetState(call.state, CallState::kAnnounced);
-  call.response_time = services_.now;
-  const bool is_one_granted_datagram =
-      bytes.size() <= call.grant.size && services_.now <= call.grant.expiry &&
-      bytes.size() + header_size <= transmitter_.GetMaxPlaintextSize(lead);
-  if (is_one_granted_datagram && !sender_.HasGather(key) &&
-      ports_.GetEgress().TrySendQueryDatagram(lead, call.spec, call.deadline, call.status, frame,
-                                              bytes)) {
-    return;
-  }
-  MessageSender::Message& message =
-      sender_.Add(key, call.spec, call.deadline, call.status, lead, shard_index, call.payload);
-  message.announcement = frame;
-  message.Announce(call.grant);
-}
-
-void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message, FailedRun run,
-                           uint8_t nested_failover_count) {
-  ++services_.metrics.call_errors_sent;
-  const size_t size = std::min({message.size(), kMaxShardErrorBytes,
-                                transmitter_.GetMaxPlaintextSize(lead) - kMaxErrorHeaderBytes});
-  CallProgressFrame frame{key.first, key.second, CallProgress::kFailed, code, message.first(size)};
-  frame.run = run;
-  frame.nested_failover_count = nested_failover_count;
-  transmitter_.Post(lead, frame);
+void CallServer::PrepareForGrant(HostId peer, const GrantFrame& frame) {
+  if (frame.flow_id >= kFirstRequestFlowId) return;
+  Call* call = calls_.Find({frame.key, frame.flow_id});
+  if (call != nullptr && call->spec.lead == peer) responder_.RestoreTransfer(*call);
 }
 
 void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
@@ -664,9 +365,9 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   for (const auto [host, shard_index] : frame.targets) {
     if (frame.status == Status::kMissed) router_.CancelDownload(key, {host, shard_index});
     if (host != services_.options.host) continue;
-    const auto found = calls_.find(CallKey(key, shard_index));
-    if (found == calls_.end()) continue;
-    Call& call = found->second;
+    Call* const found = calls_.Find({key, shard_index});
+    if (found == nullptr) continue;
+    Call& call = *found;
     if (frame.status == Status::kMissed) {
       HandleCancellation(call, frame.rival_time_us * 1us);
       continue;
@@ -703,7 +404,7 @@ void CallServer::HandleCancellation(Call& call, Duration rival_time) {
   CancelCall(call, rival_time);
 }
 
-void CallServer::CancelCall(Call& call, Duration rival_time) {
+void CallServer::StopCall(Call& call, Duration rival_time) {
   if (call.IsUnanswered()) {
     ++services_.metrics.calls_cancelled;
     if (call.state == CallState::kRunning) {
@@ -711,25 +412,21 @@ void CallServer::CancelCall(Call& call, Duration rival_time) {
     } else if (call.service != nullptr) {
       call.service->queue.Remove(call);
     }
-    FinishCall(call, CallState::kCancelled);
-  } else if (call.state == CallState::kAnnounced) {
-    sender_.Remove(call.key.first, call.spec.lead, call.key.second);
+    calls_.Finish(call, CallState::kCancelled);
   }
+  responder_.RemoveTransfer(call);
   SetState(call.state, CallState::kCancelled);
+  calls_.SetPayload(call, nullptr);
+}
+
+void CallServer::CancelCall(Call& call, Duration rival_time) {
+  StopCall(call, rival_time);
   SetAckTime(call, kNever);
-  SetPayload(call, nullptr);
 }
 
 void CallServer::EraseCall(Call& call) {
-  if (call.is_expired) expired_calls_.Add(call.key.first, call.spec);
-  CancelCall(call);
-  const CallKey key = call.key;
-  finished_calls_.erase(call.eviction_position);
-  calls_by_deadline_.erase({call.deadline, key});
-  call_counts_.Remove(call.spec.owner_uid);
-  memory_bytes_.Remove(call.spec.owner_uid, kCallOverheadBytes);
-  services_.memory.call_bytes = memory_bytes_.GetTotal();
-  calls_.erase(key);
+  StopCall(call);
+  calls_.Erase(call);
 }
 
 // ExpiredCalls covers other gathers too, so it gets only deadlines that a slower lead has reached.
@@ -738,37 +435,38 @@ void CallServer::ExpireCall(Call& call) {
   if (std::exchange(call.is_expired, true) || services_.now >= latest_deadline) {
     return EraseCall(call);
   }
-  CancelCall(call);
-  calls_by_deadline_.erase({std::exchange(call.deadline, latest_deadline), call.key});
-  calls_by_deadline_.emplace(call.deadline, call.key);
+  StopCall(call);
+  call.deadline = latest_deadline;
+  SetAckTime(call, kNever);
 }
 
-void CallServer::Poll() {
-  while (!calls_by_deadline_.empty() && calls_by_deadline_.begin()->first <= services_.now) {
-    ExpireCall(calls_.at(calls_by_deadline_.begin()->second));
-  }
-  if (services_.memory.GetReassemblyBytes() > 0)
-    EvictFinishedCalls(/*uid=*/0, /*call_count=*/0, /*size=*/0);
-  services_.memory.can_evict_calls =
-      !finished_calls_.empty() && !IsUnfinished(*finished_calls_.front());
-  WorkerEvents events = service_table_.Poll();
+void CallServer::SendWorkerEvents(WorkerEvents events) {
   for (const auto& [call, time] : events.overruns) {
     transmitter_.Post(call->spec.lead, HandlerOverrunFrame{call->key.first, call->key.second,
                                                            static_cast<uint32_t>(time / 1us)});
   }
-  for (auto& [call, competitors] : events.rejections) {
-    SendProposal(*call, std::move(competitors));
+  for (auto& [call, competitors] : events.rejections)
+    responder_.SendProposal(*call, std::move(competitors));
+}
+
+void CallServer::Poll() {
+  size_t due_count = 0;
+  for (; due_count < kMaxDueCallsPerPoll; ++due_count) {
+    Call* call = calls_.TakeDueCall();
+    if (call == nullptr) break;
+    call->deadline <= services_.now ? ExpireCall(*call) : due_acks_.push_back(call->key);
   }
-  AcknowledgeCalls();
-  if (calls_.empty()) return expiry_timer_.Stop();
-  // A handler is told of its deadline punctually. Answered calls only hold memory, so they usually
-  // expire in a wake-up that has another cause.
-  const Time deadline = calls_by_deadline_.begin()->first;
+  quota_.Poll();
+  if (service_table_.IsPollDue()) SendWorkerEvents(service_table_.Poll());
+  // An acknowledgement says whether the call has found a worker.
+  for (const CallKey& key : due_acks_) {
+    if (Call* call = calls_.Find(key)) HandleAckTimeout(*call);
+  }
+  due_acks_.clear();
   const Time timeout =
-      std::min({unanswered_calls_.empty() ? kNever : unanswered_calls_.begin()->first,
-                calls_by_ack_time_.empty() ? kNever : calls_by_ack_time_.begin()->first,
-                RoundUpToSecond(deadline + 1s)});
-  if (timeout != expiry_timer_.GetTime()) expiry_timer_.Set(timeout);
+      due_count == kMaxDueCallsPerPoll ? services_.now + 1ns : calls_.GetNextTimeout();
+  if (timeout == expiry_timer_.GetTime()) return;
+  timeout == kNever ? expiry_timer_.Stop() : expiry_timer_.Set(timeout);
 }
 
 }  // namespace coflow

@@ -89,6 +89,7 @@ bool GatherLayer::HandleData(HostId peer, const DataFrame& frame) {
 }
 
 bool GatherLayer::HandleGrant(HostId peer, const GrantFrame& frame) {
+  server_.PrepareForGrant(peer, frame);
   return sender_.HandleGrant(peer, frame);
 }
 

@@ -67,6 +67,7 @@ void MessageSender::PermitRelaying(CoflowKey key, Time expiry) {
 Status MessageSender::MergeStatus(CoflowKey key, Status status) {
   auto& [recent_keys, older_keys] = demoted_keys_;
   if (!HasDemotedPriority(status)) {
+    if (recent_keys.empty()) return status;
     return recent_keys.contains(key) || older_keys.contains(key) ? Status::kDemoted : status;
   }
   if (recent_keys.size() == kDemotedKeysPerSet) older_keys = std::exchange(recent_keys, {});

@@ -47,8 +47,6 @@ class MessageSender {
   // Sends the egress port's proposals to their leads. Call it after each Poll of that port.
   void SendProposals();
 
-  [[nodiscard]] bool HasGather(CoflowKey key) const { return groups_.contains(key); }
-
  private:
   struct Group final : OutboundGroup {
     Group(MessageSender& owner, CoflowKey key)

@@ -57,6 +57,7 @@ class ServiceTable {
   Service* FindServiceOfCall(ClientId client, uint64_t call_id);
   void HandleDeferral(ClientId client, uint64_t call_id);
   Call* HandleAnswer(ClientId client, const AnswerRequest& answer);
+  [[nodiscard]] bool IsPollDue() const { return !changed_services_.empty(); }
   // Polls the queue of each service that has requested it.
   WorkerEvents Poll();
 

@@ -1,7 +1,5 @@
 #include "core/gather/worker_pool.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cmath>
 
 #include "base/check.h"
@@ -12,6 +10,10 @@ namespace {
 
 // After a restart, a registration that is not renewed for this long counts as ended.
 constexpr Duration kRenewalTimeout = 30s;
+// Half of the least ack delay.
+constexpr Duration kMaxFastRunTime = kGatherTuning.recovery.min_response_timeout;
+// The HandlerTimeModel of a fast service gets one in this many samples.
+constexpr uint32_t kFastSampleInterval = 16;
 
 }  // namespace
 
@@ -64,15 +66,23 @@ bool WorkerPool::Retire(RequestHandle handle) {
 
 std::vector<Call*> WorkerPool::Unregister(RequestHandle handle) {
   std::vector<Call*> calls;
-  absl::erase_if(deliveries_, [&](const auto& entry) {
-    const Delivery& delivery = entry.second;
-    if (delivery.registration->handle != handle) return false;
-    if (delivery.call != nullptr) calls.push_back(delivery.call);
-    return true;
-  });
+  for (const Delivery* delivery : ListDeliveries()) {
+    if (delivery->registration->handle == handle && delivery->call != nullptr)
+      calls.push_back(delivery->call);
+  }
+  absl::erase_if(deliveries_,
+                 [&](const auto& entry) { return entry.second.registration->handle == handle; });
   registrations_.remove_if(
       [&](const Registration& registration) { return registration.handle == handle; });
   return calls;
+}
+
+std::vector<const WorkerPool::Delivery*> WorkerPool::ListDeliveries() const {
+  std::vector<const Delivery*> deliveries;
+  deliveries.reserve(deliveries_.size());
+  for (const auto& [call_id, delivery] : deliveries_) deliveries.push_back(&delivery);
+  std::ranges::sort(deliveries, {}, &Delivery::call_id);
+  return deliveries;
 }
 
 const AccessList* WorkerPool::FindAccessList() const {
@@ -97,10 +107,13 @@ uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {
                       kGatherTuning.pool.max_lookahead_count));
 }
 
-bool WorkerPool::CanDeliver() const {
-  return std::ranges::any_of(registrations_, [&](const Registration& registration) {
-    return registration.held_count < ComputeCapacity(registration);
-  });
+bool WorkerPool::CanDeliver(size_t call_count) const {
+  if (CountBusyWorkers() + call_count <= worker_count_) return true;
+  size_t room = 0;
+  for (const Registration& registration : registrations_)
+    room +=
+        std::max(ComputeCapacity(registration), registration.held_count) - registration.held_count;
+  return room >= call_count;
 }
 
 uint32_t WorkerPool::CountBusyWorkers() const {
@@ -133,10 +146,11 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
   call.queue_time_us = queue_time / 1us;
   mean_queue_time_ += (queue_time - mean_queue_time_) / kGatherTuning.history.call_window;
   queue_seconds_.AddValue(queue_time / 1.0s);
-  deliveries_.emplace(call.call_id, Delivery{&call, &registration, services_.now, expected_time,
-                                             call.cost, call.timeout, call.spec.owner_uid,
-                                             std::max(1.0, 1.0 * registration.held_count /
-                                                               registration.worker_count)});
+  deliveries_.emplace(
+      call.call_id,
+      Delivery{call.call_id, &call, &registration, services_.now, expected_time, call.cost,
+               call.timeout, call.spec.owner_uid,
+               std::max(1.0, 1.0 * registration.held_count / registration.worker_count)});
   ++services_.metrics.calls_started;
   services_.environment.SendReply(
       registration.handle, ServiceCall{.call_id = call.call_id,
@@ -155,6 +169,7 @@ void WorkerPool::Cancel(const Call& call, Duration rival_time) {
   Delivery& delivery = found->second;
   services_.environment.SendReply(delivery.registration->handle, CallCancelled{call.call_id});
   delivery.call = nullptr;
+  if (!delivery.holds_worker) RecordRunTime(services_.now - delivery.time);
   if (!JudgeRun(call, services_.now - delivery.time, rival_time, services_.now >= call.deadline))
     delivery.rival_time = rival_time;
   if (!delivery.holds_worker) deliveries_.erase(found);
@@ -176,9 +191,15 @@ bool WorkerPool::HasDelivered(ClientId client, uint64_t call_id) const {
   return found != deliveries_.end() && found->second.registration->handle.client == client;
 }
 
-const Call* WorkerPool::FindCall(uint64_t call_id) const {
+Call* WorkerPool::FindCall(uint64_t call_id) const {
   const auto found = deliveries_.find(call_id);
   return found == deliveries_.end() ? nullptr : found->second.call;
+}
+
+void WorkerPool::RecordRunTime(Duration run_time) {
+  // The minimum keeps the average from becoming subnormal, which is slow.
+  const double sample = run_time > kMaxFastRunTime ? 1 : 1e-9;
+  slow_share_ += (sample - slow_share_) / kSlowShareWindow;
 }
 
 void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative) {
@@ -190,7 +211,8 @@ void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool i
   handler_seconds_.AddValue(handler_time / 1.0s);
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
   if (!is_healthy || (!is_representative && handler_time <= delivery.expected_time)) return;
-  model_.AddSample(delivery.cost, delivery.timeout, handler_time);
+  if (!IsFast() || ++release_count_ % kFastSampleInterval == 0)
+    model_.AddSample(delivery.cost, delivery.timeout, handler_time);
   sample_count_ = std::min(sample_count_ + 1, 4 * kGatherTuning.history.call_window);
   mean_handler_time_ += (handler_time - mean_handler_time_) / sample_count_;
   // By Little's law, the call's share of a worker is its time at the client divided by `depth`.
@@ -218,6 +240,7 @@ Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
   const Time start_time = std::clamp(answer.start_time, delivery.time, services_.now);
   const Time end_time = std::clamp(answer.end_time, start_time, services_.now);
   const Duration run_time = end_time - start_time;
+  RecordRunTime(run_time);
   if (call != nullptr) {
     call->handler_time_us = run_time / 1us;
     if (!JudgeRun(*call, run_time, call->rival_time, !answer.result || end_time >= call->deadline))
@@ -250,7 +273,8 @@ void WorkerPool::ListBusyTimes(std::vector<Duration>& busy_times) const {
     workers_by_registration[&registration].busy_times = rest.first(registration.worker_count);
     rest = rest.subspan(registration.worker_count);
   }
-  for (const auto& [call_id, delivery] : deliveries_) {
+  for (const Delivery* entry : ListDeliveries()) {
+    const Delivery& delivery = *entry;
     if (!delivery.holds_worker || delivery.registration->is_retired) continue;
     Workers& workers = workers_by_registration.at(delivery.registration);
     const Duration age = services_.now - delivery.time;

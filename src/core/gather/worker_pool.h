@@ -5,7 +5,7 @@
 // call, a few calls are delivered ahead.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <list>
 
@@ -26,16 +26,20 @@ class WorkerPool {
   // Requires a retired registration. Returns the calls that it has not answered.
   std::vector<Call*> Unregister(RequestHandle handle);
 
-  // These two are false once a delivery would have to wait.
-  [[nodiscard]] bool CanDeliver() const;
+  // These two are false once a delivery, or one of `call_count`, would have to wait.
+  [[nodiscard]] bool CanDeliver(size_t call_count = 1) const;
   [[nodiscard]] bool HasSpareWorker() const;
+  // Whether nearly all recent calls were so short that a timer or a prediction would have cost much
+  // of their time.
+  [[nodiscard]] bool IsFast() const { return slow_share_ < kMaxSlowShare; }
+  [[nodiscard]] bool IsFastAndIdle() const { return IsFast() && deliveries_.empty(); }
   // Requires CanDeliver. `expected_time` is the call's predicted handler time.
   void Deliver(Call& call, Duration expected_time);
   // Tells the client, and forgets `call`. `rival_time` is that of GatherStatusFrame.
   void Cancel(const Call& call, Duration rival_time);
   [[nodiscard]] bool HasDelivered(ClientId client, uint64_t call_id) const;
   // Null once the call is answered or cancelled.
-  [[nodiscard]] const Call* FindCall(uint64_t call_id) const;
+  [[nodiscard]] Call* FindCall(uint64_t call_id) const;
   // These two require HasDelivered. The second returns the call, or null if it is cancelled.
   void HandleDeferral(uint64_t call_id);
   Call* HandleAnswer(const AnswerRequest& answer);
@@ -59,6 +63,10 @@ class WorkerPool {
   void FillReport(ServiceReport& report) const;
 
  private:
+  static constexpr int kSlowShareWindow = 128;
+  // A slow call of a fast service can cost a retry. Two in a row end that.
+  static constexpr double kMaxSlowShare = 1.5 / kSlowShareWindow;
+
   struct Registration {
     RequestHandle handle;
     AccessList
@@ -70,6 +78,7 @@ class WorkerPool {
     bool is_retired = false;
   };
   struct Delivery {
+    uint64_t call_id;
     Call* call;  // Null once it is cancelled.
     Registration* registration;
     Time time;
@@ -83,6 +92,9 @@ class WorkerPool {
     Duration rival_time{};  // Of a cancelled call that ServiceHealth has yet to judge.
   };
 
+  // In the order of their call ids.
+  [[nodiscard]] std::vector<const Delivery*> ListDeliveries() const;
+  void RecordRunTime(Duration run_time);
   [[nodiscard]] uint32_t CountBusyWorkers() const;
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
   void AnnounceAccessList();
@@ -94,8 +106,8 @@ class WorkerPool {
   NodeServices& services_;
   UserLoads& user_loads_;
   ServiceHealth& health_;
-  std::list<Registration> registrations_;           // From the oldest to the newest.
-  absl::btree_map<uint64_t, Delivery> deliveries_;  // By call id.
+  std::list<Registration> registrations_;               // From the oldest to the newest.
+  absl::flat_hash_map<uint64_t, Delivery> deliveries_;  // By call id.
   std::optional<AccessList> awaited_list_;
   HandlerTimeModel model_;
   uint32_t worker_count_ = 0;
@@ -103,6 +115,8 @@ class WorkerPool {
   Histogram handler_seconds_{kCallSecondsBounds};
   // Moving averages over recent calls.
   int sample_count_ = 0;
+  uint32_t release_count_ = 0;
+  double slow_share_ = 1.25 * kMaxSlowShare;
   Duration mean_handler_time_{};
   Duration mean_queue_time_{};
   Duration mean_answer_delay_{};  // From a handler's answer to its arrival at the node.

@@ -19,17 +19,36 @@ void WorkerQueue::AddReplyDelay(Duration delay) {
     reply_delay_ += (delay - reply_delay_) / kGatherTuning.history.call_window;
 }
 
+WorkerQueue::Tier WorkerQueue::GetTier(const Call& call) {
+  if (HasDemotedPriority(call.status) || call.spare_reason != SpareReason::kNone)
+    return Tier::kSpare;
+  return call.cost.source == CostSource::kUnknown &&
+                 IsSampleCall(call.key.first, call.key.second, call.spec.flow_count)
+             ? Tier::kSample
+             : Tier::kDeadline;
+}
+
+void WorkerQueue::Add(Call& call) {
+  newest_call_id_ = call.call_id;
+  if (!entries_.empty() || GetTier(call) == Tier::kSpare) return Insert(call);
+  arrivals_.push_back(&call);
+}
+
+void WorkerQueue::IndexArrivals() {
+  for (Call* call : arrivals_) IndexCall(*call);
+  arrivals_.clear();
+}
+
 void WorkerQueue::Insert(Call& call) {
   Remove(call);
+  IndexCall(call);
+}
+
+void WorkerQueue::IndexCall(Call& call) {
   const HandlerTimePrediction time = pool_.Predict(call);
-  Position position{Tier::kDeadline, call.deadline.time_since_epoch().count(), call.call_id};
-  if (HasDemotedPriority(call.status) || call.spare_reason != SpareReason::kNone) {
-    position.tier = Tier::kSpare;
+  Position position{GetTier(call), call.deadline.time_since_epoch().count(), call.call_id};
+  if (position.tier == Tier::kSpare)
     position.order = time.mean.count() * call.tree_call_count / call.spec.weight;
-  } else if (call.cost.source == CostSource::kUnknown &&
-             IsSampleCall(call.key.first, call.key.second, call.spec.flow_count)) {
-    position.tier = Tier::kSample;
-  }
   // The limits count from the start of the gather, so that a moved call gets no smaller margin.
   const Time start_time = call.deadline - call.timeout;
   const Duration spare_time = std::max(call.timeout - time.mean, Duration());
@@ -48,10 +67,12 @@ void WorkerQueue::Insert(Call& call) {
 }
 
 void WorkerQueue::Remove(const Call& call) {
+  IndexArrivals();
   if (const auto node = positions_.extract(call.call_id)) entries_.erase(node.mapped());
 }
 
 std::vector<Call*> WorkerQueue::TakeCalls() {
+  IndexArrivals();
   std::vector<Call*> calls;
   for (const auto& [position, entry] : std::exchange(entries_, {})) calls.push_back(entry.call);
   positions_.clear();
@@ -59,8 +80,9 @@ std::vector<Call*> WorkerQueue::TakeCalls() {
 }
 
 void WorkerQueue::Poll(WorkerEvents& events) {
-  DeliverCalls(events.rejections);
-  ReportOverruns(events);
+  if (!arrivals_.empty()) pool_.CanDeliver(arrivals_.size()) ? DeliverArrivals() : IndexArrivals();
+  if (!entries_.empty()) DeliverCalls(events.rejections);
+  if (!overrun_checks_.empty()) ReportOverruns(events);
   newest_polled_call_id_ = newest_call_id_;
   if (entries_.empty() || entries_.begin()->first.tier == Tier::kSpare) {
     is_plan_due_ = false;
@@ -79,8 +101,35 @@ void WorkerQueue::Reject(Call& call, std::vector<CoflowId> competitors,
   rejections.push_back({&call, std::move(competitors)});
 }
 
+void WorkerQueue::DeliverCall(Call& call, Duration expected_time, CallList& reported_calls) {
+  pool_.Deliver(call, expected_time);
+  if (call.is_short && entries_.empty()) return;
+  const Tier tier = GetTier(call);
+  const uint32_t shard_count = call.spec.flow_count;
+  if (tier == Tier::kSample ||
+      (tier == Tier::kDeadline && call.cost.source == CostSource::kUnknown && shard_count > 1 &&
+       shard_count < kGatherTuning.cost.min_sampled_shard_count)) {
+    reported_calls.push_back(&call);
+  }
+}
+
+void WorkerQueue::DeliverArrivals() {
+  if (arrivals_.size() > 1) {
+    std::ranges::sort(arrivals_, {}, [](const Call* call) {
+      return std::tuple(GetTier(*call), call->deadline, call->call_id);
+    });
+  }
+  CallList reported_calls;
+  for (Call* call : arrivals_) {
+    DeliverCall(*call, pool_.IsFast() ? pool_.GetMeanHandlerTime() : pool_.Predict(*call).mean,
+                reported_calls);
+  }
+  arrivals_.clear();
+  if (!reported_calls.empty()) ScheduleOverrunChecks(reported_calls);
+}
+
 void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
-  absl::InlinedVector<const Call*, 4> reported_calls;
+  CallList reported_calls;
   while (!entries_.empty() && pool_.CanDeliver()) {
     const auto [position, entry] = *entries_.begin();
     if (position.tier == Tier::kSpare && !pool_.HasSpareWorker()) break;
@@ -91,21 +140,19 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
     if (call.spare_reason == SpareReason::kHedge && !call.is_trial
             ? entry.time.mean < time_left
             : call.call_id > newest_polled_call_id_ || entry.time.low < time_left) {
-      pool_.Deliver(call, entry.time.mean);
-      const uint32_t shard_count = call.spec.flow_count;
-      const bool is_reported =
-          position.tier == Tier::kSample ||
-          (position.tier == Tier::kDeadline && call.cost.source == CostSource::kUnknown &&
-           shard_count > 1 && shard_count < kGatherTuning.cost.min_sampled_shard_count);
-      if (is_reported) reported_calls.push_back(&call);
+      DeliverCall(call, entry.time.mean, reported_calls);
       continue;
     }
     call.service = nullptr;
     if (position.tier != Tier::kSpare) Reject(call, {}, rejections);
   }
+  ScheduleOverrunChecks(reported_calls);
+}
+
+void WorkerQueue::ScheduleOverrunChecks(const CallList& calls) {
   // No plan needs a cost while workers are idle.
   if (entries_.empty() && pool_.HasSpareWorker()) return;
-  for (const Call* call : reported_calls) {
+  for (const Call* call : calls) {
     const Duration usual_time =
         Scale(pool_.GetMeanHandlerTime(), kGatherTuning.cost.overrun_factor);
     overrun_checks_.emplace(services_.now + std::max(usual_time, call->timeout / 100),

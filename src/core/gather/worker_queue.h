@@ -41,6 +41,8 @@ class WorkerQueue {
 
   // Call for each request, with RequestBody::reply_delay_us. The plan leaves time for it.
   void AddReplyDelay(Duration delay);
+  // Adds a new call. It is indexed and planned only if the next Poll cannot start it.
+  void Add(Call& call);
   // Adds a waiting call, or moves it after a change of its cost, status or spare reason.
   void Insert(Call& call);
   void Remove(const Call& call);
@@ -48,7 +50,7 @@ class WorkerQueue {
   // Delivers calls to free workers, and plans the others.
   void Poll(WorkerEvents& events);
 
-  [[nodiscard]] size_t GetSize() const { return positions_.size(); }
+  [[nodiscard]] size_t GetSize() const { return arrivals_.size() + positions_.size(); }
 
  private:
   enum class Tier : uint8_t { kSample, kDeadline, kSpare };
@@ -67,6 +69,15 @@ class WorkerQueue {
     double value;  // The weight of the gather, for each of its calls.
   };
 
+  using CallList = absl::InlinedVector<const Call*, 4>;
+
+  static Tier GetTier(const Call& call);
+  void IndexCall(Call& call);
+  void IndexArrivals();
+  void DeliverArrivals();
+  // Appends `call` to `reported_calls` if its lead needs to know of an overrun.
+  void DeliverCall(Call& call, Duration expected_time, CallList& reported_calls);
+  void ScheduleOverrunChecks(const CallList& calls);
   void Reject(Call& call, std::vector<CoflowId> competitors,
               std::vector<CallRejection>& rejections);
   void DeliverCalls(std::vector<CallRejection>& rejections);
@@ -77,6 +88,7 @@ class WorkerQueue {
   NodeServices& services_;
   WorkerPool& pool_;
   UserLoads& user_loads_;
+  std::vector<Call*> arrivals_;  // Since the last Poll. Empty unless `entries_` is.
   absl::btree_map<Position, Entry> entries_;
   absl::flat_hash_map<uint64_t, Position> positions_;  // By call id.
   Duration reply_delay_{};                             // A moving average over the leads.

@@ -53,17 +53,22 @@ class EgressPort {
   // Plans if that is due, and serves demands while the link has room.
   void Poll();
 
-  // Sends a flow of a query that fits in one datagram with its announcement `frame`, if nothing
-  // else waits for the port. That needs no demand, plan or timer. Otherwise returns false.
-  template <typename Message>
-  bool TrySendQueryDatagram(HostId receiver, const CoflowSpec& spec, Time deadline, Status status,
-                            const Message& frame, Bytes payload) {
-    if (!queue_.empty() || !transmitter_.CheckLinkRoom()) return false;
-    transmitter_.SendWithPayload(receiver, GetPayloadQueue(spec, status), frame, payload);
-    services_.metrics.payload_bytes_sent += payload.size();
+  // Whether `datagram_count` datagrams would leave in this Poll, ahead of all others. A flow that
+  // they hold whole needs no demand, plan or timer.
+  [[nodiscard]] bool CanSendAtOnce(uint64_t datagram_count) {
+    return queue_.empty() && transmitter_.CheckLinkRoom() &&
+           (datagram_count == 1 ||
+            transmitter_.GetPacingTime((datagram_count - 1) * services_.options.mtu) <
+                transmitter_.GetLinkRoom());
+  }
+  // Call after sending such a flow of a query.
+  void RecordUnplannedQuery(const CoflowSpec& spec, Time deadline, Status status, uint64_t size,
+                            uint64_t datagram_count) {
+    services_.metrics.payload_bytes_sent += size;
     is_sending_demoted_ = HasDemotedPriority(status);
     queries_.RecordQuery(spec.timeout, deadline - services_.now);
-    return true;
+    if (datagram_count > 1)
+      planner_.RecordUnplannedQuery(spec, ComputePayloadWork(services_, size));
   }
 
   [[nodiscard]] Duration GetPortTime(PortWork work) const { return capacity_.GetTime(work); }

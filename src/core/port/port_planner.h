@@ -21,6 +21,12 @@ class PortPlanner {
   // Bytes moved: plans at a later Poll, without waking up for it.
   void RecordProgress() { has_progress_ = true; }
   void PlanIfDue();
+  // Adds a query that the port has served without a demand to the load of its user.
+  void RecordUnplannedQuery(const CoflowSpec& spec, PortWork work) {
+    const Duration time = capacity_.GetTime(work);
+    user_loads_.Decay();
+    user_loads_.NoteQuery(spec.owner_uid, time, time, spec.weight);
+  }
 
   [[nodiscard]] HostId GetHost() const { return services_.options.host; }
   // Without queries, only the windows of bulk coflows adapt to the measured capacity, and no pacer.

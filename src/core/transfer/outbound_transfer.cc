@@ -13,7 +13,45 @@ constexpr Duration kMinAnnouncementDelay = 30us;
 // With a longer backlog, the link is busy with other flows.
 constexpr uint64_t kBusyLinkBytes = 4096;
 
+// The payload that fits in one datagram with `announcement`.
+size_t ComputeAnnouncementRoom(const Transmitter& transmitter, HostId receiver, Bytes announcement,
+                               uint64_t granted_size) {
+  const size_t room = transmitter.GetMaxPlaintextSize(receiver) - announcement.size();
+  // If a second datagram follows anyway, the first leaves room for the frames that precede it.
+  return granted_size > room ? room - std::min(room, transmitter.GetDueSize(receiver)) : room;
+}
+
+// Sends the payload of `frame` in datagrams of `capacity` bytes.
+void SendDataFrames(Transmitter& transmitter, HostId receiver, uint8_t queue, DataFrame frame,
+                    size_t capacity) {
+  for (Bytes rest = std::exchange(frame.payload, {}); !rest.empty();) {
+    const size_t size = std::min(capacity, rest.size());
+    transmitter.SendWithPayload(receiver, queue, frame, rest.first(size));
+    frame.offset += size;
+    rest = rest.subspan(size);
+  }
+}
+
 }  // namespace
+
+size_t TrySendWholeFlow(Ports& ports, HostId receiver, const CoflowSpec& spec, Time deadline,
+                        Bytes announcement, DataFrame flow) {
+  Transmitter& transmitter = ports.GetTransmitter();
+  const Bytes bytes = flow.payload;
+  flow.offset = std::min(
+      bytes.size(), ComputeAnnouncementRoom(transmitter, receiver, announcement, bytes.size()));
+  flow.payload = bytes.subspan(flow.offset);
+  const size_t capacity =
+      GetDataCapacity(transmitter.GetMaxPlaintextSize(receiver), flow.flow_id, bytes.size());
+  const size_t datagram_count = 1 + (flow.payload.size() + capacity - 1) / capacity;
+  if (flow.payload.size() > kBurstBytes || !ports.GetEgress().CanSendAtOnce(datagram_count))
+    return 0;
+  const uint8_t queue = GetPayloadQueue(spec, flow.status);
+  transmitter.SendPayloadBytes(receiver, queue, announcement, bytes.first(flow.offset));
+  SendDataFrames(transmitter, receiver, queue, flow, capacity);
+  ports.GetEgress().RecordUnplannedQuery(spec, deadline, flow.status, bytes.size(), datagram_count);
+  return datagram_count;
+}
 
 OutboundTransfer::OutboundTransfer(OutboundGroup& group, FlowId flow_id, HostId receiver,
                                    PayloadRef payload)
@@ -172,10 +210,8 @@ void OutboundTransfer::SendAnnouncement() {
   if (!bytes) return;
   needs_announcement_ = false;
   const Bytes frame = group_.EncodeAnnouncement(*this, granted_size);
-  size_t room = max_size - frame.size();
-  // If a second datagram follows anyway, the first leaves room for the frames that precede it.
-  if (granted_size > room) room -= std::min(room, transmitter.GetDueSize(receiver_));
-  const size_t size = std::min(bytes->size(), room);
+  const size_t size =
+      std::min(bytes->size(), ComputeAnnouncementRoom(transmitter, receiver_, frame, granted_size));
   NoteSent({0, size});
   transmitter.SendPayloadBytes(receiver_, size == 0 ? kControlQueue : GetQueue(), frame,
                                bytes->first(size));
@@ -195,14 +231,10 @@ void OutboundTransfer::SendData() {
   if (!bytes) return;
   const bool is_resend = range.end <= sent_size_;
   NoteSent(range);
-  const uint64_t size = bytes->size();
-  for (uint64_t offset = 0; offset < size; offset += capacity) {
-    transmitter.SendWithPayload(
-        receiver_, GetQueue(),
-        DataFrame{group_.GetKey(), flow_id_, range.begin + offset, group_.GetTerms().status},
-        bytes->subspan(offset, std::min<uint64_t>(capacity, size - offset)));
-  }
-  ChargeWindow(size, is_resend);
+  SendDataFrames(transmitter, receiver_, GetQueue(),
+                 {group_.GetKey(), flow_id_, range.begin, group_.GetTerms().status, *bytes},
+                 capacity);
+  ChargeWindow(bytes->size(), is_resend);
 }
 
 void OutboundTransfer::ChargeWindow(uint64_t size, bool is_resend) {

@@ -5,6 +5,7 @@
 
 #include "core/transfer/outbound_group.h"
 #include "core/transfer/payload_reader.h"
+#include "wire/transfer_frames.h"
 
 namespace coflow {
 
@@ -27,6 +28,12 @@ struct InitialGrant {
   Time expiry = kNever;  // No payload is sent after this time, unless another grant follows.
 };
 
+// Sends a flow of a query that is granted whole, if the port can do so at once. `announcement` is
+// as in OutboundGroup::EncodeAnnouncement, and `flow` has all the bytes. Returns the number of
+// datagrams, or 0 if the flow needs an OutboundTransfer.
+size_t TrySendWholeFlow(Ports& ports, HostId receiver, const CoflowSpec& spec, Time deadline,
+                        Bytes announcement, DataFrame flow);
+
 class OutboundTransfer {
  public:
   // The whole payload counts as work at the port from now on, granted or not, so the port can
@@ -42,6 +49,11 @@ class OutboundTransfer {
   // of earlier grants that are not yet sent get the new `expiry` too. If the bytes of a bulk flow
   // are all still queued, an empty DataFrame tells the receiver that they are not lost.
   void HandleGrant(const GrantFrame& frame, Time expiry = kNever);
+  // TrySendWholeFlow has sent every byte before this transfer existed.
+  void MarkSent() {
+    sent_size_ = size_;
+    Stop();
+  }
   // Forgets all grants, and no longer counts as work. Announce or HandleGrant undoes that.
   void Stop();
   // `payload` has the same bytes, in another location.
