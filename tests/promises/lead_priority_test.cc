@@ -43,22 +43,27 @@ TEST_F(LeadPriorityTest, RestartInALargeClusterDemotesEverySenderOfAQuery) {
   ExpectOnePrioritySoon();
 }
 
-// K1103. The Offers are spread over a tenth of the timeout, and the lead cannot catch up.
+// K1103. The flows need no grant, but 400 ms of the sender's link. The lead cannot catch up.
 TEST_F(LeadPriorityTest, RestartedLeadDoesNotAssumeThatItsOwnFlowsAreUndemoted) {
-  Start({.host_count = 30});
-  Coflow coflow = Create(0, {.timeout = 5s, .flows = MakeFanIn(29, 0, 20)});
-  Restart(0);
-  Time payload_time;
-  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    if (datagram.has_payload) payload_time = cluster->GetTime();
-    return !HasFrame<WitnessStateFrame>(datagram);
-  });
-  const Time send_time = cluster->GetTime();
-  for (const ExpectedFlow& flow : coflow.flows) Send(coflow, {flow.id, 29, 0}, 3000);
-  cluster->RunFor(2s);
-  cluster->GetFabric().SetFilter(nullptr);
-  EXPECT_GT(payload_time, send_time);
-  EXPECT_LT(payload_time - send_time, 200ms);
+  for (const bool restarts_lead : {false, true}) {
+    Start({.host_count = 9, .fabric = {.link_mbps = 5}});
+    std::vector<ExpectedFlow> flows;
+    for (HostId host = 1; host < 9; ++host) flows.push_back({host, host, 0});
+    Coflow coflow = Create(0, {.timeout = 10s, .flows = flows});
+    if (restarts_lead) Restart(0);
+    Time payload_time;
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      if (datagram.has_payload) payload_time = cluster->GetTime();
+      return !HasFrame<WitnessStateFrame>(datagram);
+    });
+    const Time send_time = cluster->GetTime();
+    for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, 30'000);
+    cluster->RunFor(2s);
+    cluster->GetFabric().SetFilter(nullptr);
+    EXPECT_GT(payload_time, send_time);
+    EXPECT_EQ(payload_time - send_time < 200ms, restarts_lead)
+        << ToMilliseconds(payload_time - send_time);
+  }
 }
 
 TEST_F(LeadPriorityTest, ResumedDemotionReachesAReceiverAfterAPartition) {
