@@ -100,8 +100,10 @@ void AcknowledgementChecker::CheckReadReply(Coflow& coflow, const Coflow& before
     error = std::get<Error>(reply);
   }
   if (!before.is_complete) return;
-  if (error.code == ErrorCode::kOutcomeUnknown && !options.allows_unknown_status)
+  if (error.code == ErrorCode::kOutcomeUnknown && !options.allows_unknown_status) {
     SubmitRead(coflow, {options.is_audit, /*allows_unknown_status=*/true});
+    if (options.may_lack_status) return;
+  }
   // An unconfirmed Release may have taken effect, also in part.
   if (coflow.release_count > 0) {
     if (error.code == ErrorCode::kDataLoss && before.release_time &&
@@ -166,12 +168,14 @@ void AcknowledgementChecker::ReleaseCoflow(size_t index) {
          });
 }
 
-void AcknowledgementChecker::AuditCoflows() {
+void AcknowledgementChecker::AuditCoflows(bool have_witnesses_restarted) {
   for (Coflow& coflow : coflows_) {
     if (!coflow.is_complete || coflow.is_forgotten ||
         !cluster_.GetHost(coflow.receiver).IsRunning())
       continue;
-    SubmitRead(coflow, {.is_audit = true});
+    SubmitRead(coflow, {.is_audit = true,
+                        .may_lack_status = have_witnesses_restarted &&
+                                           !cluster_.GetHost(coflow.lead).IsRunning()});
   }
   if (!cluster_.RunUntil([&] { return pending_audit_count_ == 0; }))
     violations_.Add("P4/unfinished", fmt::format("{} reads did not end", pending_audit_count_));

@@ -22,7 +22,8 @@ class AcknowledgementChecker {
   void ReadCoflow(size_t index) { SubmitRead(coflows_[index], {}); }
   void ReleaseCoflow(size_t index);
   // Every acknowledged coflow whose receiver runs must be readable, or else released.
-  void AuditCoflows();
+  // If `have_witnesses_restarted`, the coflow of a stopped lead may need allow_unknown_status.
+  void AuditCoflows(bool have_witnesses_restarted = false);
   // From now on, several disks may fail at once.
   void AllowDestroyedFlows() { may_destroy_flows_ = true; }
   // The job gives up the coflows that `host` receives.
@@ -53,6 +54,7 @@ class AcknowledgementChecker {
   struct ReadOptions {
     bool is_audit = false;
     bool allows_unknown_status = false;
+    bool may_lack_status = false;
   };
   struct FailedCoflowRead {
     const Coflow& coflow;

@@ -117,10 +117,12 @@ class FailureDomainRun final : private AuditedRun {
                           : std::optional(DrawRestoreKind(sampler_, /*may_keep_id=*/false)));
       cluster_.RunFor(Scale(max_interval, sampler_.DrawUniform()));
     }
-    if (DrawChance(0.3)) CrashHosts(DrawChance(0.5) ? survivors : std::vector{DrawHost(survivors)});
+    const bool has_crashes = DrawChance(0.3);
+    if (has_crashes) CrashHosts(DrawChance(0.5) ? survivors : std::vector{DrawHost(survivors)});
     if (DrawChance(0.5)) {
       CheckSurvivors(survivors, "the loss of a rack");
       CheckRepair(survivors);
+      checker_.AuditCoflows(/*have_witnesses_restarted=*/has_crashes);
     }
     const double max_start_interval = sampler_.DrawLogUniform(1e-3, 10);
     for (const HostId id : hosts) {
@@ -157,7 +159,7 @@ class FailureDomainRun final : private AuditedRun {
                   fmt::format("{} s after {}", kFailoverTime / 1s, fault));
   }
 
-  // While the rack is still away, the other hosts' flows are readable and have two copies again.
+  // While the rack is still away, the other hosts' flows have two copies again.
   void CheckRepair(const std::vector<HostId>& survivors) {
     constexpr Duration kTransferTime = 2s;
     cluster_.RunFor(cluster_.GetOptions().node.host_loss_timeout + kTransferTime - kFailoverTime -
@@ -170,7 +172,6 @@ class FailureDomainRun final : private AuditedRun {
                                   "after the loss of a rack",
                                   id, count, ToSeconds(cluster_.GetTime().time_since_epoch())));
     }
-    checker_.AuditCoflows();
   }
 
   std::vector<HostLabels> labels_;  // Empty until the cluster file has any.

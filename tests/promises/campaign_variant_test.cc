@@ -49,5 +49,16 @@ TEST_P(CampaignVariantTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
   ExpectNoViolations(FaultMix::kPowerLoss);
 }
 
+using DomainCampaignTest = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, DomainCampaignTest, testing::Range<uint64_t>(1, 7));
+
+TEST_P(DomainCampaignTest, NoFlowIsLostWithARackOrAZone) {
+  for (const FaultMix fault_mix : {FaultMix::kRackLoss, FaultMix::kFailureDomains}) {
+    const SeedReport report = RunSeed(GetParam(), fault_mix);
+    EXPECT_THAT(report.violations.examples, testing::IsEmpty());
+    EXPECT_GT(report.complete_count, 5U);
+  }
+}
+
 }  // namespace
 }  // namespace coflow
