@@ -1,7 +1,5 @@
 #include "bench/cpu_placement.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
 namespace coflow {
@@ -29,16 +27,6 @@ std::vector<double> EstimateCosts(const Trace& trace) {
 }
 
 }  // namespace
-
-std::vector<int> ListAllowedCpus() {
-  cpu_set_t mask{};
-  sched_getaffinity(0, sizeof mask, &mask);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
 
 std::map<HostId, int> PlaceHosts(const Trace& trace, std::vector<HostId> hosts,
                                  std::span<const int> cpus) {

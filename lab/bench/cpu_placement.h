@@ -5,12 +5,10 @@
 
 #include <map>
 
+#include "bench/allowed_cpus.h"
 #include "harness/trace.h"
 
 namespace coflow {
-
-// The CPUs on which the calling thread may run.
-std::vector<int> ListAllowedCpus();
 
 // Gives each of `hosts` one of `cpus`, so that the estimated loads are even. Omits a host that
 // needs more than one CPU's share, and all of them unless many hosts nearly fill many CPUs.

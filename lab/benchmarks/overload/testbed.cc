@@ -5,22 +5,13 @@
 #include <asio/post.hpp>
 
 #include "base/error.h"
+#include "bench/allowed_cpus.h"
 
 namespace coflow {
 namespace {
 
 constexpr uint32_t kLeafHostCount = 10;
 constexpr uint32_t kMaxEventLoopCount = 24;
-
-std::vector<int> ListAllowedCpus() {
-  cpu_set_t set;
-  sched_getaffinity(0, sizeof set, &set);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
 
 // `thread_id` 0 is the calling thread.
 void BindThread(pid_t thread_id, std::span<const int> cpus) {

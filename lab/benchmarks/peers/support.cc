@@ -69,16 +69,6 @@ void KillChildren(std::span<const pid_t> process_ids) {
   for (const pid_t process_id : process_ids) waitpid(process_id, nullptr, 0);
 }
 
-std::vector<int> ListAllowedCpus() {
-  cpu_set_t mask{};
-  CheckSyscall(sched_getaffinity(0, sizeof mask, &mask), "sched_getaffinity");
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
 void SetAllowedCpus(std::span<const int> cpus) {
   cpu_set_t mask{};
   for (const int cpu : cpus) CPU_SET(cpu, &mask);

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/allowed_cpus.h"
 #include "harness/trace.h"
 
 namespace coflow {
@@ -38,8 +39,7 @@ void SetSocketOption(int descriptor, int level, int name, int value);
 // Runs `body` in a child process, which dies with the calling thread.
 pid_t ForkChild(const std::function<void()>& body);
 void KillChildren(std::span<const pid_t> process_ids);
-// These get and set the affinity mask of the calling thread.
-std::vector<int> ListAllowedCpus();
+// Sets the affinity mask of the calling thread.
 void SetAllowedCpus(std::span<const int> cpus);
 // Returns the bytes that the processes have sent to storage, or NaN without I/O accounting.
 double GetWrittenBytes(std::span<const pid_t> process_ids);
