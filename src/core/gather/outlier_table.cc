@@ -27,7 +27,9 @@ Duration OutlierTable::ComputeLifetime(const Entry& entry, Time time) {
 
 OutlierTable::Entry* OutlierTable::FindOrInsert(const OutlierKey& key) {
   if (entries_.size() >= kMaxEntryCount && !entries_.contains(key)) return nullptr;
-  return &entries_[key];
+  const auto [position, is_new] = entries_.try_emplace(key);
+  if (is_new) keys_.push_back(key);
+  return &position->second;
 }
 
 std::optional<Outlier> OutlierTable::Find(const OutlierKey& key) const {
@@ -139,6 +141,9 @@ void OutlierTable::HandleFrame(HostId peer, const OutlierFrame& frame) {
   const std::optional<Time> sent_time =
       peers_.ConvertToEarliestTime(peer, peers_.GetBootId(peer), frame.sent_time);
   if (!sent_time) return;
+  // The table of a shard is seldom in the CPU's cache, and these misses overlap.
+  for (const OutlierRecord& record : frame.records)
+    entries_.prefetch(OutlierKey{record.host, record.service});
   for (const OutlierRecord& record : frame.records) {
     const Evidence evidence{{record.host, record.service},
                             record.witness,
@@ -178,8 +183,8 @@ void OutlierTable::AppendUpdates(size_t max_count) {
 }
 
 void OutlierTable::AppendNextEntries(size_t max_count) {
-  auto next = entries_.lower_bound(next_key_);
-  for (; max_count > 0 && next != entries_.end(); --max_count) {
+  for (; max_count > 0 && next_key_index_ < keys_.size(); --max_count) {
+    const auto next = entries_.find(keys_[next_key_index_]);
     const auto& [key, entry] = *next;
     if (IsShared(entry)) {
       AppendRecord({key, std::nullopt, entry.shared_time, entry.lifetime, entry.delay});
@@ -188,10 +193,17 @@ void OutlierTable::AppendNextEntries(size_t max_count) {
     const bool is_needed =
         IsRecent(std::max({entry.GetTime() + entry.lifetime, entry.accusation_time,
                            entry.witnesses[0].time, entry.witnesses[1].time}));
-    next = is_needed ? std::next(next) : entries_.erase(next);
+    if (is_needed) {
+      ++next_key_index_;
+    } else {
+      entries_.erase(next);
+      keys_[next_key_index_] = keys_.back();
+      keys_.pop_back();
+    }
   }
-  if (next == entries_.end()) late_host_count_ = std::exchange(pass_late_host_count_, 0);
-  next_key_ = next == entries_.end() ? OutlierKey{.host = 0} : next->first;
+  if (next_key_index_ < keys_.size()) return;
+  late_host_count_ = std::exchange(pass_late_host_count_, 0);
+  next_key_index_ = 0;
 }
 
 Bytes OutlierTable::EncodeFrame(HostId peer, size_t room) {

@@ -7,7 +7,7 @@
 // be chance, and the other replicas may not bear the load for long. See journal/outlier-table.md.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
@@ -28,8 +28,10 @@ struct OutlierKey {
   HostId host = kUnknownHost;
   std::optional<ServiceKey> service;
 
-  bool operator<(const OutlierKey& other) const {
-    return std::tie(host, service) < std::tie(other.host, other.service);
+  bool operator==(const OutlierKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const OutlierKey& key) {
+    return State::combine(std::move(state), key.host, key.service);
   }
 };
 
@@ -121,9 +123,10 @@ class OutlierTable {
 
   NodeServices& services_;
   Peers& peers_;
-  absl::btree_map<OutlierKey, Entry> entries_;
+  absl::flat_hash_map<OutlierKey, Entry> entries_;
+  std::vector<OutlierKey> keys_;  // Of `entries_`, in the order of AppendNextEntries.
   std::deque<Update> updates_;
-  OutlierKey next_key_;              // Where AppendNextEntries continues.
+  size_t next_key_index_ = 0;        // Where AppendNextEntries continues.
   size_t late_host_count_ = 0;       // As of the last full pass of AppendNextEntries.
   size_t pass_late_host_count_ = 0;  // So far in the current pass.
   std::pair<HostId, Time> last_datagram_{kUnknownHost, Time::min()};
