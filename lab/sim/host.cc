@@ -327,7 +327,10 @@ void SimulatedHost::ConfirmPeers() {
   Wake();
 }
 
-void SimulatedHost::Wake() { wake_alarm_.SetIfEarlier(next_poll_time_); }
+void SimulatedHost::Wake() {
+  has_only_messages_ = false;
+  ScheduleIteration();
+}
 
 NodeMetrics SimulatedHost::GetMetrics() const {
   NodeMetrics metrics = node_ ? node_->GetMetrics() : NodeMetrics{};
@@ -362,10 +365,7 @@ bool SimulatedHost::ChargeCpuTime(const SimulatedDatagram& datagram) {
 void SimulatedHost::RunDaemon() {
   if (!node_ || is_paused_) return;
   if (options_.max_steal_share > 0) SkipStolenPeriod();
-  if (queue_.GetTime() < next_poll_time_) {
-    Wake();
-    return;
-  }
+  if (queue_.GetTime() < next_poll_time_) return ScheduleIteration();
   wake_alarm_.Set(kNever);
   next_poll_time_ = queue_.GetTime() + std::max(options_.poll_interval, Duration(1));
   const Time now = GetLocalTime();
@@ -392,8 +392,10 @@ void SimulatedHost::RunDaemon() {
     fabric_.Free(datagram);
   }
   socket_buffer_.erase(socket_buffer_.begin(), batch_end);
-  if (!socket_buffer_.empty()) Wake();
-  node_alarm_.Set(ConvertToSimulatedTime(std::max(now, node_->Poll(now))));
+  if (!socket_buffer_.empty()) ScheduleIteration();
+  const Time timeout =
+      std::exchange(has_only_messages_, true) ? node_->PollAfterMessages(now) : node_->Poll(now);
+  node_alarm_.Set(ConvertToSimulatedTime(std::max(now, timeout)));
   node_->NoteBusyTime(cpu_time_ - earlier_cpu_time);
   if (std::exchange(has_new_replies_, false)) RunClient();
 }
@@ -475,7 +477,7 @@ void SimulatedHost::LogWarning(std::string_view message) {
 void SimulatedHost::SendRequest(uint64_t request_id, const ClientRequest& request) {
   pending_requests_.push_back(
       {{client_id_, request_id}, select_uid_ ? select_uid_(request) : uid_, request});
-  Wake();
+  ScheduleIteration();
 }
 
 }  // namespace coflow

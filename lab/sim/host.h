@@ -152,6 +152,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void SkipStolenPeriod();
   // Returns whether the datagram cost any time.
   bool ChargeCpuTime(const SimulatedDatagram& datagram);
+  void ScheduleIteration() { wake_alarm_.SetIfEarlier(next_poll_time_); }
   void RunDaemon();
   void RunClient();
 
@@ -178,6 +179,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   bool is_paused_ = false;
   bool is_powered_off_ = true;
   bool has_new_replies_ = false;
+  bool has_only_messages_ = false;  // See Node::PollAfterMessages.
   BootId boot_id_ = 0;
   DirectoryId directory_id_ = 0;
   absl::flat_hash_map<HostId, uint32_t> next_sequences_;  // By destination, as in the envelope.

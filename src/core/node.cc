@@ -2,12 +2,16 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "base/prefetch.h"
 #include "core/gather/gather_layer.h"
 #include "core/retention/stored_coflows.h"
 #include "core/retention/storeless.h"
 
 namespace coflow {
 namespace {
+
+// The layers of stored coflows also sample the state of the host, such as whether it has queries.
+constexpr Duration kMaxStoredPollInterval = 20ms;
 
 auto MakeNoHistoryError(HostId host) {
   return MakeError(ErrorCode::kInvalidArgument, "host {} has no data directory, and so no history",
@@ -23,6 +27,7 @@ struct Node::Impl {
         transmitter(services, rtt),
         peers(services, transmitter,
               [this](HostId peer, bool has_restarted) {
+                has_stored_input = true;
                 if (stored) stored->HandleIncarnation(peer, has_restarted);
               }),
         ports(services, transmitter, peers, policy),
@@ -34,6 +39,7 @@ struct Node::Impl {
   void HandleFrames(const DatagramOrigin& origin, Bytes plaintext) {
     const HostId peer = origin.peer;
     const auto handle_stored_frame = [&]<typename Message>(const Message& frame) {
+      has_stored_input = true;
       // A host whose disk has failed must neither confirm a copy nor call another host's obsolete.
       const bool is_refused = peers.HasFailedDisk() && (std::is_same_v<Message, CopyOfferFrame> ||
                                                         std::is_same_v<Message, HeldCopiesFrame>);
@@ -46,11 +52,13 @@ struct Node::Impl {
           gathers.RecordPing();
         },
         [&](const PongFrame& frame) {
+          has_stored_input = true;
           peers.HandlePong(origin, frame);
           ports.HandlePong(frame);
         },
         [&](const PortProbeFrame& frame) { peers.HandlePortProbe(peer, frame); },
         [&](const ShutdownFrame& /*frame*/) {
+          has_stored_input = true;
           if (peers.HandleShutdown(peer)) gathers.HandleShutdown(peer);
         },
         [&](const ThresholdFrame& frame) { ports.GetShedder().HandleThreshold(peer, frame); },
@@ -67,8 +75,10 @@ struct Node::Impl {
   }
 
   void Dispatch(RequestHandle handle, uint32_t uid, ClientRequest request) {
-    if (stored && !IsGatherMessage(request))
+    if (stored && !IsGatherMessage(request)) {
+      has_stored_input = true;
       return stored->HandleRequest(handle, uid, std::move(request));
+    }
     Result<> result = std::visit(
         [&]<typename Body>(Body& body) -> Result<> {
           if constexpr (requires { gathers.HandleRequest(handle, uid, std::move(body)); }) {
@@ -84,15 +94,17 @@ struct Node::Impl {
     if (!result) services.environment.SendReply(handle, std::move(result.error()));
   }
 
+  [[nodiscard]] bool ShouldPollStored() const { return has_stored_input && stored; }
+
   // Delivers this host's frames to itself, and the events that they cause, until none are left.
   bool DeliverLocally() {
-    bool has_delivered = stored && stored->RunDurableCallbacks();
+    bool has_delivered = ShouldPollStored() && stored->RunDurableCallbacks();
     while (true) {
       while (transmitter.TakeLoopback(loopback_datagram)) {
         has_delivered = true;
         HandleFrames({services.options.host, services.options.boot_id}, loopback_datagram);
       }
-      if (!stored || !stored->PropagateChanges()) return has_delivered;
+      if (!ShouldPollStored() || !stored->PropagateChanges()) return has_delivered;
       has_delivered = true;
     }
   }
@@ -102,31 +114,35 @@ struct Node::Impl {
       services.timer_lateness +=
           (std::min<Duration>(services.now - due_time, 5ms) - services.timer_lateness) / 16;
     }
-    peers.SetDiskFailed(store != nullptr && store->GetDiskFailure());
+    has_stored_input |=
+        stored && (services.now >= stored_poll_time + kMaxStoredPollInterval || ports.HasDemands());
+    if (ShouldPollStored()) peers.SetDiskFailed(store->GetDiskFailure().has_value());
     bool has_work = true;
     while (has_work) {
       // Completions come before timers, which would otherwise call a finished coflow late.
       DeliverLocally();
-      while (services.timers.FireNext(services.now)) {
-      }
+      while (services.timers.FireNext(services.now)) has_stored_input = true;
       DeliverLocally();
       ports.GetShedder().Poll();
-      if (stored) stored->PollStorage();
+      if (ShouldPollStored()) stored->PollStorage();
       ports.GetIngress().Poll();
-      if (stored) stored->HandleIngressEvents();
+      if (ShouldPollStored()) stored->HandleIngressEvents();
       transmitter.FlushPosted();
       ports.GetEgress().Poll();
-      if (stored) stored->HandleEgressEvents();
+      if (ShouldPollStored()) stored->HandleEgressEvents();
       has_work = gathers.Poll();
       has_work |= DeliverLocally();
-      has_work |= stored && stored->AnswerClients();
+      has_work |= ShouldPollStored() && stored->AnswerClients();
       has_work |= services.timers.GetNextTime() <= services.now;
     }
     transmitter.FlushPosted();
+    if (std::exchange(has_stored_input, false)) stored_poll_time = services.now;
     services.last_arrival_time = kNever;
     return services.timers.GetNextTime();
   }
 
+  bool has_stored_input = true;  // Something since the last Poll may concern `stored`.
+  Time stored_poll_time;
   NodeServices services;
   RttEstimator rtt;
   Transmitter transmitter;
@@ -180,6 +196,7 @@ void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientReq
 }
 
 void Node::HandleDisconnect(ClientId client) {
+  impl_->has_stored_input = true;
   impl_->gathers.HandleDisconnect(client);
   if (impl_->stored) impl_->stored->HandleDisconnect(client);
 }
@@ -189,11 +206,18 @@ void Node::SetClientSlow(ClientId client, bool is_slow) {
 }
 
 Time Node::Poll(Time now) {
+  impl_->has_stored_input = true;
+  return PollAfterMessages(now);
+}
+
+Time Node::PollAfterMessages(Time now) {
   impl_->services.now = now;
   return impl_->Poll();
 }
 
 void Node::NoteBusyTime(Duration time) { impl_->ports.NoteBusyTime(time); }
+
+void Node::PrefetchState() const { PrefetchObject(*impl_); }
 
 void Node::NoteSocketDelay(Time now, Duration delay) {
   impl_->services.now = now;

@@ -39,9 +39,14 @@ class Node {
 
   // Runs timers and schedulers, and sends what is due. Returns the next timeout, or kNever.
   Time Poll(Time now);
+  // The same, if the only inputs since the last Poll were datagrams and requests, and so no
+  // completion in the store. It skips the layers of stored coflows if none of those concerned them.
+  Time PollAfterMessages(Time now);
   // Call after each iteration of the event loop, with the time that it took, including any wait for
   // a core. The ports then plan with the rate that the CPU sustains.
   void NoteBusyTime(Duration time);
+  // Starts to load the state that most inputs need into the CPU's cache.
+  void PrefetchState() const;
   // Call before HandleDatagram, with the time for which the datagram waited in the socket.
   void NoteSocketDelay(Time now, Duration delay);
 

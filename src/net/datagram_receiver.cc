@@ -44,11 +44,12 @@ void DatagramReceiver::ResetMessage(size_t index) {
 void DatagramReceiver::SetPeers(const LinkPeers& peers) {
   const std::lock_guard lock(mutex_);
   pending_peers_ = peers;
+  has_pending_peers_ = true;
 }
 
 void DatagramReceiver::ApplyPendingPeers() {
   const std::lock_guard lock(mutex_);
-  if (!pending_peers_) return;
+  has_pending_peers_ = false;
   std::vector<bool> is_member;
   for (const auto& address : pending_peers_->addresses) is_member.push_back(address.has_value());
   opener_.Configure(std::move(pending_peers_->keyring), is_member);
@@ -64,7 +65,7 @@ bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler,
       socket_.GetCalls().ReceiveMessages(socket_.GetDescriptor(), headers_.data(), max_count);
   if (count <= 0) return true;
 
-  ApplyPendingPeers();
+  if (has_pending_peers_) ApplyPendingPeers();
   const Time now = Clock::now();
   wall_clock_offset_.reset();
   size_t byte_count = 0;

@@ -49,6 +49,7 @@ class DatagramReceiver {
 
   std::mutex mutex_;
   std::optional<LinkPeers> pending_peers_;
+  std::atomic<bool> has_pending_peers_ = false;  // Changes only under the mutex.
 
   SharedCounter datagram_count_;
   SharedCounter byte_count_;

@@ -16,9 +16,8 @@ constexpr size_t kMaxRunBytes = 65535 - kIpUdpBytes;
 constexpr size_t kFullRunsPerBatch = 2;
 constexpr size_t kMessagesPerCall = 64;
 
-// The storage that one mmsghdr points to.
+// The storage that one mmsghdr points to. It is trivial, so a call touches only what it uses.
 struct MessageStorage {
-  SocketAddress address;
   iovec vector;
   alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(uint16_t))];
 };
@@ -138,9 +137,9 @@ int DatagramSender::SendPrefix(std::span<const Message> messages) {
   for (const Message& message : messages.first(std::min(messages.size(), kMessagesPerCall))) {
     if (message.route.port_index != port_index) break;
     const size_t index = count++;
-    storage[index] = {message.route.address, {message.bytes.data(), message.bytes.size()}};
+    storage[index] = {{message.bytes.data(), message.bytes.size()}};
     msghdr& header = headers[index].msg_hdr;
-    header = {.msg_name = storage[index].address.GetSockaddr(),
+    header = {.msg_name = const_cast<sockaddr*>(message.route.address.GetSockaddr()),
               .msg_namelen = message.route.address.GetSize(),
               .msg_iov = &storage[index].vector,
               .msg_iovlen = 1,

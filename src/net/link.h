@@ -117,6 +117,9 @@ class Link {
   // changes them later, as work moves between threads. Call once, before Receive.
   virtual Result<> Attach(int epoll_descriptor, uint64_t token) = 0;
 
+  // Starts to load the link's state into the CPU's cache.
+  virtual void PrefetchState() const {}
+
   // Passes a bounded number of authenticated datagrams to `handler`, which may call the three
   // datagram methods. Call in every iteration; it costs no system call unless `is_readable`. It
   // stops soon after `end_time`, but always makes progress.

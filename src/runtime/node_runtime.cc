@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/prefetch.h"
 #include "client/session.h"
 #include "config/key_file.h"
 #include "runtime/log.h"
@@ -19,6 +20,9 @@ enum Token : uint64_t { kLinkToken = NodeRuntime::kDriverToken + 1, kTaskToken, 
 // The link and the clients each get this long in an iteration. The Poll and the writes that follow
 // take about as long again. See journal/event-loop-stalls.md.
 constexpr Duration kTimeSlice = std::chrono::microseconds(350);
+// After a longer sleep, other processes have probably evicted the loop's state from the CPU's
+// cache. Its misses then cost more than its instructions, unless they overlap.
+constexpr Duration kCacheLifetime = std::chrono::microseconds(500);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr Duration kStalledJobTimeout = std::chrono::seconds(5);
 constexpr Duration kDiskCheckInterval = std::chrono::seconds(1);
@@ -203,8 +207,14 @@ bool NodeRuntime::HasToken(std::span<const epoll_event> events, uint64_t token) 
 
 void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   ++wakeup_count_;
-  const Time start_time = now_ = Clock::now();
+  const Time start_time = Clock::now();
+  if (start_time - std::exchange(now_, start_time) > kCacheLifetime) {
+    PrefetchObject(*this);
+    link_->PrefetchState();
+    node_->PrefetchState();
+  }
   if (!events.empty()) timer_.NoteWakeUp(start_time);
+  if (HasToken(events, kTimerToken)) has_only_messages_ = false;
   socket_delay_ = {};
   link_->Receive(
       now_, now_ + kTimeSlice, HasToken(events, kLinkToken),
@@ -215,6 +225,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         now_ = Clock::now();
         const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence};
         if (Prober::IsProbe(datagram.plaintext)) {
+          has_only_messages_ = false;
           if (node_->AcceptDatagram(now_, origin))
             prober_.HandleDatagram(*link_, datagram,
                                    [this](HostAction action) { return TakeRemoteAction(action); });
@@ -227,6 +238,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
       });
   ServeClients(events);
   if (HasToken(events, kTaskToken)) {
+    has_only_messages_ = false;
     executor_->RunCompletions();
     if (store_) store_health_.LogChanges(*store_);
     tasks_.RunTasks();
@@ -234,7 +246,8 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
 
   now_ = Clock::now();
   outcome_history_.AddTimerLateness(node_timeout_, now_);
-  node_timeout_ = node_->Poll(now_);
+  node_timeout_ =
+      std::exchange(has_only_messages_, true) ? node_->PollAfterMessages(now_) : node_->Poll(now_);
   const Time link_timeout = link_->Flush(Clock::now());
   const size_t connection_count = clients_->GetConnectionCount();
   const Time client_timeout = clients_->Flush();
@@ -257,6 +270,7 @@ Time NodeRuntime::CheckDisk() {
     disk_check_time_ = now_ + kDiskCheckInterval;
     store_health_.LogChanges(*store_);
     store_->StartDiskCheck();
+    has_only_messages_ = false;
     return disk_check_time_;
   }
   const bool is_suspect = store_->GetStallTime() > Duration::zero() || GetStoreProblem();
@@ -285,6 +299,7 @@ void NodeRuntime::StartStopping(Time deadline) {
   call_deadline_ =
       deadline - std::min(stop_time / kStopTimePerFinalGatherTime, kMaxFinalGatherTime);
   node_->RefuseNewCalls();
+  has_only_messages_ = false;
   tasks_.Wake();
 }
 

@@ -181,6 +181,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Time node_timeout_ = kNever;
   uint64_t wakeup_count_ = 0;
   IterationMeter iterations_;
+  bool has_only_messages_ = false;  // See Node::PollAfterMessages.
   bool is_draining_ = false;
   StopPhase stop_phase_ = StopPhase::kRunning;
   Time stop_midpoint_ = kNever;

@@ -20,6 +20,7 @@ constexpr double kMinDiskBytesPerSecond = 1e5;
 
 void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                                      const std::string& arguments_json) {
+  has_only_messages_ = false;
   const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
                          command == AdminCommand::kListOutcomes ||
                          command == AdminCommand::kConfirmPeers;

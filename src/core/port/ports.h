@@ -33,6 +33,12 @@ class Ports {
   // Fills in the gauges of the ports.
   void CollectMetrics(NodeMetrics& metrics);
 
+  // Whether a Poll of either port can give the owner of a demand an event.
+  [[nodiscard]] bool HasDemands() {
+    return !ingress_.GetPlanner().GetDemands().empty() ||
+           !egress_.GetPlanner().GetDemands().empty() || egress_.HasQueuedDemands();
+  }
+
   LoadShedder& GetShedder() { return shedder_; }
 
   QueryMonitor& GetQueryMonitor() { return meters_.queries; }
