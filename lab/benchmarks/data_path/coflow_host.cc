@@ -14,7 +14,7 @@ namespace {
 
 constexpr const char* kBenchService = "search";
 
-std::unique_ptr<Client> OpenClient(const BenchOptions& options, uint32_t host, bool has_daemon) {
+std::unique_ptr<Client> OpenClient(const DataPathOptions& options, uint32_t host, bool has_daemon) {
   const std::filesystem::path socket_path = options.directory / fmt::format("{}.sock", host);
   if (!has_daemon) {
     return CheckResult(Client::StartEmbedded({.cluster_file = options.directory / "cluster.toml",
@@ -31,7 +31,7 @@ std::unique_ptr<Client> OpenClient(const BenchOptions& options, uint32_t host, b
 
 class CoflowHost {
  public:
-  CoflowHost(const BenchOptions& options, BenchState& state, uint32_t host, bool has_daemon)
+  CoflowHost(const DataPathOptions& options, BenchState& state, uint32_t host, bool has_daemon)
       : options_(options),
         state_(state),
         source_(options, state, host),
@@ -99,7 +99,7 @@ class CoflowHost {
     if (source_.IsClosedLoop()) RepeatGather(Clock::now() + FromSeconds(1e-3));
   }
 
-  const BenchOptions& options_;
+  const DataPathOptions& options_;
   BenchState& state_;
   LoadSource source_;
   GatherOptions gather_options_{.service = kBenchService};
@@ -108,7 +108,7 @@ class CoflowHost {
 
 }  // namespace
 
-void RunCoflowHosts(const BenchOptions& options, BenchState& state, uint32_t first_host,
+void RunCoflowHosts(const DataPathOptions& options, BenchState& state, uint32_t first_host,
                     uint32_t host_count, bool has_daemon) {
   std::deque<CoflowHost> hosts;
   for (uint32_t index = 0; index < host_count; ++index)

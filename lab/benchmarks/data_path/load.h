@@ -15,7 +15,7 @@ inline constexpr uint32_t kMaxBenchReplyBytes = 1 << 20;
 inline constexpr size_t kBenchRequestBytes = 200;
 inline constexpr uint16_t kFirstBenchPort = 10'000;
 
-struct BenchOptions {
+struct DataPathOptions {
   [[nodiscard]] uint32_t GetHostCount() const { return aggregator_count + shard_host_count; }
   [[nodiscard]] bool IsShard(uint32_t host) const { return host >= aggregator_count; }
   [[nodiscard]] bool IsLead(uint32_t host) const { return aggregator_count == 0 || !IsShard(host); }
@@ -72,7 +72,7 @@ struct BenchState {
 // Draws the gathers of one lead, and records their outcomes.
 class LoadSource {
  public:
-  LoadSource(const BenchOptions& options, BenchState& state, uint32_t host)
+  LoadSource(const DataPathOptions& options, BenchState& state, uint32_t host)
       : options_(options), state_(state), random_(options.seed + uint64_t{1000} * host) {}
 
   [[nodiscard]] bool IsClosedLoop() const { return options_.rate == 0; }
@@ -83,7 +83,7 @@ class LoadSource {
   void RecordCompletion(const BenchGather& gather);
 
  private:
-  const BenchOptions& options_;
+  const DataPathOptions& options_;
   BenchState& state_;
   std::mt19937_64 random_;
 };
@@ -93,8 +93,8 @@ void WaitForStart(BenchState& state, uint32_t host_count);
 
 // These run the hosts from `first_host` on in the calling process. With `has_daemon`, coflowd runs
 // their nodes.
-[[noreturn]] void RunCoflowHosts(const BenchOptions& options, BenchState& state,
+[[noreturn]] void RunCoflowHosts(const DataPathOptions& options, BenchState& state,
                                  uint32_t first_host, uint32_t host_count, bool has_daemon);
-[[noreturn]] void RunMinimalHost(const BenchOptions& options, BenchState& state, uint32_t host);
+[[noreturn]] void RunMinimalHost(const DataPathOptions& options, BenchState& state, uint32_t host);
 
 }  // namespace coflow

@@ -41,7 +41,7 @@ Usage ReadUsage(const std::vector<pid_t>& process_ids) {
 }
 
 // The aggregators get the first CPUs of the caller's affinity mask, and the shards the others.
-void BindToCpus(const BenchOptions& options, uint32_t host) {
+void BindToCpus(const DataPathOptions& options, uint32_t host) {
   const std::vector<int> allowed_cpus = ListAllowedCpus();
   std::span<const int> cpus = allowed_cpus;
   if (options.aggregator_count > 0 && cpus.size() > 1) {
@@ -52,7 +52,7 @@ void BindToCpus(const BenchOptions& options, uint32_t host) {
   SetAllowedCpus(cpus);
 }
 
-void WriteBenchCluster(const BenchOptions& options) {
+void WriteBenchCluster(const DataPathOptions& options) {
   ClusterConfig config{.link_mbps = options.link_mbps};
   config.node.mtu = options.mtu;
   config.node.port_buffer_bytes = options.port_buffer_bytes;
@@ -70,7 +70,7 @@ void WriteBenchCluster(const BenchOptions& options) {
 
 class BenchRun {
  public:
-  BenchRun(BenchOptions options, std::string system)
+  BenchRun(DataPathOptions options, std::string system)
       : options_(std::move(options)), system_(std::move(system)) {
     std::random_device random;
     options_.address = fmt::format("127.{}.{}.1", 1 + random() % 250, random() % 256);
@@ -192,7 +192,7 @@ class BenchRun {
                (after.wake_up_count - before.wake_up_count) / flow_count, after.max_resident_mib);
   }
 
-  BenchOptions options_;
+  DataPathOptions options_;
   const std::string system_;
   BenchState& state_ = *static_cast<BenchState*>(
       mmap(nullptr, sizeof(BenchState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
@@ -205,7 +205,7 @@ class BenchRun {
 
 int main(int argc, char** argv) try {
   using namespace coflow;
-  BenchOptions options{.directory = "/dev/shm"};
+  DataPathOptions options{.directory = "/dev/shm"};
   std::vector<std::string> systems{"minimal", "embedded"};
   std::filesystem::path daemon_path =
       std::filesystem::read_symlink("/proc/self/exe").parent_path() / "coflowd";

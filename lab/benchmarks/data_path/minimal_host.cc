@@ -80,7 +80,7 @@ std::byte* AllocateHugePages(size_t size) {
 
 class MinimalHost {
  public:
-  MinimalHost(const BenchOptions& options, BenchState& state, uint16_t host)
+  MinimalHost(const DataPathOptions& options, BenchState& state, uint16_t host)
       : options_(options), source_(options, state, host), host_(host) {
     for (size_t index = 0; index < keys_.size(); ++index)
       keys_[index].SetSecret({static_cast<uint8_t>(index), static_cast<uint8_t>(index >> 8), 7});
@@ -333,7 +333,7 @@ class MinimalHost {
     FlushOutput();
   }
 
-  const BenchOptions& options_;
+  const DataPathOptions& options_;
   LoadSource source_;
   const uint16_t host_;
   const sockaddr_in first_address_ = ParseAddress(options_.address, kFirstBenchPort);
@@ -360,7 +360,7 @@ class MinimalHost {
 
 }  // namespace
 
-void RunMinimalHost(const BenchOptions& options, BenchState& state, uint32_t host) {
+void RunMinimalHost(const DataPathOptions& options, BenchState& state, uint32_t host) {
   const auto node = std::make_unique<MinimalHost>(options, state, host);
   WaitForStart(state, 1);
   node->Run();
