@@ -55,6 +55,19 @@ FabricEstimator::FabricEstimator(NodeServices& services, Transmitter& transmitte
                               }),
       demoted_pause_timer_(services.timers, [] {}) {}
 
+void FabricEstimator::NoteDatagram(HostId sender, uint64_t wire_bytes) {
+  const Time now = services_.now;
+  last_sender_ = sender;
+  received_bytes_ += wire_bytes;
+  if (now - services_.socket_delay >= backlog_time_) {
+    backlog_time_ = now;
+    backlog_bytes_ = 0;
+  }
+  backlog_bytes_ += wire_bytes;
+  if (backlog_bytes_ > services_.options.socket_buffer_bytes / 2) full_socket_time_ = now;
+  if (loss_limit_.AddDatagram(now, wire_bytes)) EndLossInterval();
+}
+
 double FabricEstimator::GetLinkMbps(PortSide side) const {
   const double link_mbps = services_.GetLinkMbps(services_.options.host);
   const double limit_mbps = side == PortSide::kIngress ? services_.options.ingress_limit_mbps : 0;
@@ -264,8 +277,10 @@ void FabricEstimator::EndLossInterval() {
   const Time start_time = loss_limit_.GetStartTime();
   loss_limit_.EndInterval(now, fresh_losses_.TakeLostCount(peers_.GetFreshMissingCount()));
   const double lost_count = all_losses_.TakeLostCount(peers_.GetMissingCount());
-  // The rate of a port with a queue is already known.
-  const bool is_local = port_queue_time_ > start_time;
+  // The rate of a port with a queue is already known. What a full socket has dropped may come to
+  // light only in the next interval.
+  const bool is_local =
+      port_queue_time_ > start_time || full_socket_time_ > start_time - kFabric.loss_interval;
   const bool is_shared =
       !is_local && !GetPort(PortSide::kIngress).rate.GetMbps() && shared_link_.IsFull(now);
   shared_link_.SetLostShare(is_shared ? loss_limit_.ComputeLostShare(lost_count) : 0);

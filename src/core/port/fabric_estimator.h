@@ -34,11 +34,7 @@ class FabricEstimator {
                   const CpuMeter& cpu);
 
   // Call for every datagram from the network.
-  void NoteDatagram(HostId sender, uint64_t wire_bytes) {
-    last_sender_ = sender;
-    received_bytes_ += wire_bytes;
-    if (loss_limit_.AddDatagram(services_.now, wire_bytes)) EndLossInterval();
-  }
+  void NoteDatagram(HostId sender, uint64_t wire_bytes);
   // Call in each Poll of a port, before it serves its work.
   void SetPortBusy(PortSide side, bool is_busy);
   // Sends a probe of switch queue `queue`, if one is due. Probes are spaced by the port's bytes, so
@@ -128,6 +124,12 @@ class FabricEstimator {
   SharedLink shared_link_;
   absl::InlinedVector<FirstCopy, 8> first_copies_;
   Timer withheld_timer_;  // A port that withholds its grants receives no bytes to space probes by.
+
+  // The datagrams that arrived before `backlog_time_`, and were read since, were in the socket at
+  // once.
+  Time backlog_time_ = Time::min();
+  uint64_t backlog_bytes_ = 0;
+  Time full_socket_time_ = Time::min();
 
   LossLimit loss_limit_;
   // Without a queue as evidence, only fresh losses show the present state of the path.
