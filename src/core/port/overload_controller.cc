@@ -112,7 +112,7 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
   const double elapsed = 1.0 * interval / GetTimeUnit();
   timeout_ += Scale(sample.timeout - timeout_, ComputeWeight(elapsed, tuning.lifetime));
   if (!sample.has_expired) UpdateBaseline(elapsed, sample);
-  UpdateStandingDelay(interval, sample);
+  UpdateStandingDelay(interval, sample, load);
   peak_delay_ = threshold_ ? std::max(peak_delay_, standing_delay_) : standing_delay_;
   const bool is_overloaded =
       sample.has_expired && ComputeQueueing(standing_delay_) >= tuning.start_queueing;
@@ -138,17 +138,22 @@ void OverloadController::Initialize(Time now, const DelaySample& sample) {
 
 // The fastest of many running queries says little about the others, so a controller that limits
 // their count follows the mean of about that many samples.
-void OverloadController::UpdateStandingDelay(Duration interval, const DelaySample& sample) {
+void OverloadController::UpdateStandingDelay(Duration interval, const DelaySample& sample,
+                                             const LeadLoad& load) {
+  const OverloadTuning& tuning = kOverloadTuning;
   const double count = threshold_ ? running_count_ : 0;
   const Duration excess = sample.delay - standing_delay_;
-  if (excess > Duration::zero()) {
-    const Duration envelope_step =
-        std::min({excess, interval, Scale(timeout_, kOverloadTuning.max_delay_step)});
-    standing_delay_ +=
-        Scale(envelope_step, 1 - ComputeCountShare(count)) +
-        Scale(excess, ComputeCountShare(count) / (count + kOverloadTuning.prior_running_count));
-  } else if (!sample.has_expired) {
-    standing_delay_ += Scale(excess, 1 / (count + 1));
+  const Duration max_rise = std::min(interval, Scale(timeout_, tuning.max_delay_step));
+  if (excess <= Duration::zero()) {
+    if (!sample.has_expired) standing_delay_ += Scale(excess, 1 / (count + 1));
+  } else if (threshold_) {
+    const double count_share = ComputeCountShare(count);
+    standing_delay_ += Scale(std::min(excess, max_rise), 1 - count_share) +
+                       Scale(excess, count_share / (count + tuning.prior_running_count));
+  } else {
+    // One stall delays all running queries, so each of them is only a part of a sample.
+    const double stalled_count = std::clamp(load.running_count, 1.0, tuning.prior_running_count);
+    standing_delay_ += std::min(Scale(excess, 1 / stalled_count), max_rise);
   }
 }
 
@@ -191,8 +196,8 @@ void OverloadController::MoveThreshold(double elapsed, const DelaySample& sample
   // A wait that a plan chose never lowers the threshold. But it shows that the bottleneck is busy,
   // so a higher count would gain little, and the first sign of too high a count is many misses.
   if (error > 0) {
-    const double total_queueing = ComputeQueueing(sample.total_time);
-    gain *= 1 - count_share * std::min(total_queueing / (2 * ComputeTarget(load)), 1.0);
+    const double time_share = ComputeQueueing(sample.total_time) / (2 * ComputeTarget(load));
+    gain *= 1 - count_share * std::min(time_share * time_share, 1.0);
   }
   threshold_ = std::max(threshold + gain * error * elapsed,
                         std::min(threshold, sample.rank_bound - tuning.max_depth));

@@ -85,7 +85,7 @@ class OverloadController {
   [[nodiscard]] double ComputeQueueing(Duration delay) const;
   [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
   void Initialize(Time now, const DelaySample& sample);
-  void UpdateStandingDelay(Duration interval, const DelaySample& sample);
+  void UpdateStandingDelay(Duration interval, const DelaySample& sample, const LeadLoad& load);
   // In these two, `elapsed` is in time units.
   void UpdateBaseline(double elapsed, const DelaySample& sample);
   void MoveThreshold(double elapsed, const DelaySample& sample, const LeadLoad& load);
