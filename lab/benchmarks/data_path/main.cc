@@ -159,11 +159,12 @@ class BenchRun {
     std::this_thread::sleep_for(FromSeconds(0.01));
   }
 
-  // Returns once the shards use under a tenth of a CPU, or after 20 s.
+  // Returns once the shards use little CPU time, or after 20 s.
   void WaitForHandshakes() const {
     constexpr double kIntervalS = 0.3;
+    const double max_used_s = kIntervalS * (0.1 + 0.001 * options_.shard_host_count);
     const Time end_time = Clock::now() + FromSeconds(20);
-    for (double used_s = kIntervalS; used_s > kIntervalS / 10 && Clock::now() < end_time;) {
+    for (double used_s = HUGE_VAL; used_s > max_used_s && Clock::now() < end_time;) {
       used_s = -GetCpuSeconds(shard_ids_);
       std::this_thread::sleep_for(FromSeconds(kIntervalS));
       used_s += GetCpuSeconds(shard_ids_);
