@@ -1,21 +1,6 @@
 // Counts the allocations of an embedded shard; see journal/run-to-completion.md.
+#include "allocations/allocation_counter.h"
 #include "daemon/gather_fixture.h"
-
-namespace {
-
-std::atomic<uint64_t> allocation_count = 0;
-thread_local bool is_caller_thread = false;
-
-}  // namespace
-
-[[gnu::noinline]] void* operator new(size_t size) {
-  if (!is_caller_thread) ++allocation_count;
-  void* block = malloc(size);
-  if (block == nullptr) throw std::bad_alloc();
-  return block;
-}
-[[gnu::noinline]] void operator delete(void* block) noexcept { free(block); }
-[[gnu::noinline]] void operator delete(void* block, size_t /*size*/) noexcept { free(block); }
 
 namespace coflow {
 namespace {
@@ -29,10 +14,10 @@ TEST_P(ShardAllocationTest, ACallAllocatesOnlyWhatItsHandlerCanKeep) {
   constexpr uint64_t kExpectedCount = 3;  // The Request, its bytes, and those of the reply.
   constexpr int kMinCallCount = 200;
   StartEmbeddedCluster(2);
-  is_caller_thread = true;
+  is_uncounted_thread = true;
   std::promise<void> marked;
   GetClient(0).RunAt(Clock::now(), [&] {
-    is_caller_thread = true;
+    is_uncounted_thread = true;
     marked.set_value();
   });
   marked.get_future().wait();
