@@ -132,6 +132,35 @@ TEST_F(GatherTest, LostReplyIsTimedByItsOwnGather) {
   EXPECT_LT(seen.update_delays.back(), 10ms);
 }
 
+TEST_F(GatherTest, LostLastDatagramOfAWholeGrantIsRequestedAlone) {
+  Start({.host_count = 2, .fabric = {.link_mbps = 10'000}});
+  reply_size = 4000;
+  int datagram_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.source != 1 || datagram.size < 1000 || ++datagram_count != 3;
+  });
+  Observation& seen = Launch({.timeout = 300ms, .shards = MakeShards(1)});
+  ExpectComplete(seen);
+  EXPECT_EQ(datagram_count, 4);
+  EXPECT_EQ(GetLeadMetrics().payload_bytes_received, reply_size);
+  EXPECT_EQ(GetLeadMetrics().requests_retried, 0);
+  EXPECT_LT(seen.update_delays.back(), 5ms);
+}
+
+TEST_F(GatherTest, PacedRequestsToOneHostShareAFrame) {
+  Start({.host_count = 5, .fabric = {.link_mbps = 10'000}});
+  std::vector<ReplicaList> shards;
+  for (HostId index = 0; index < 120; ++index)
+    shards.push_back({static_cast<HostId>(1 + index % 4)});
+  for (int count = 0; count < 8; ++count)
+    ExpectComplete(Launch({.timeout = 300ms, .shards = shards}));
+  calls.clear();
+  ExpectComplete(Launch({.timeout = 300ms, .shards = shards}));
+  std::set<std::pair<HostId, Time>> arrivals;
+  for (const ReceivedCall& call : calls) arrivals.emplace(call.host, call.time);
+  EXPECT_EQ(arrivals.size(), 4);
+}
+
 TEST_F(GatherTest, GapInARequestIsRepairedWithoutATimeout) {
   Start({.host_count = 2, .fabric = {.link_mbps = 10'000}});
   int full_datagram_count = 0;

@@ -235,22 +235,35 @@ bool RequestScheduler::GrantNext(ServiceClass service_class) {
   // Until the size is known, every reply may use its whole grant.
   const PortWork work =
       IsSizeKnown() ? EstimateGrantWork(grant.size) : ComputeReplyWork(services_, grant.size);
-  // The replies to one frame arrive together, unless its relay uploads the request to each host.
-  const size_t max_count = std::min(writer_.GetRelayGroupSize(), CountUngranted());
-  const size_t count =
-      writer_.GetUploadTime() > Duration::zero()
-          ? max_count
-          : std::clamp<size_t>(ingress_.GetLimits().queue_size / 2 / work.wire_bytes, 1, max_count);
-  const PortWork spare_work{static_cast<uint64_t>(ComputeHeadroom(work) * work.wire_bytes * count),
-                            0};
   // The handlers smooth a burst of requests, so one Poll can keep the port busy until the next.
   const Duration lookahead = std::min(ComputeSpread(), services_.GetWakeUpAllowance());
+  const size_t count = CountFrameShards(work, lookahead);
+  const PortWork spare_work{static_cast<uint64_t>(ComputeHeadroom(work) * work.wire_bytes * count),
+                            0};
   const std::optional<Duration> port_delay =
       ingress_.TryReserve(work * count + spare_work, service_class, lookahead);
   if (!port_delay) return false;
   ingress_.ReleaseReservation(spare_work, /*has_arrived=*/false);
   GrantShards(count, grant, work, *port_delay);
   return true;
+}
+
+// Each frame costs the lead a datagram and its relay a wake-up, so it takes as many shards as the
+// port can queue replies, or drain them over `spread`.
+size_t RequestScheduler::CountFrameShards(PortWork work, Duration spread) const {
+  const size_t max_count = std::min(writer_.GetRelayGroupSize(), CountUngranted());
+  // A relay that uploads the request to each host spreads the replies itself.
+  if (writer_.GetUploadTime() > Duration::zero()) return max_count;
+  const auto fitting_count = static_cast<size_t>(
+      (ingress_.GetLimits().queue_size + ConvertToBytes(spread)) / work.wire_bytes);
+  size_t count = std::clamp<size_t>(fitting_count / 2, 1, max_count);
+  // The replies of one host follow each other on its link, and a second frame would wake it again.
+  const size_t held_count = table_.GetCount(ShardState::kHeld);
+  while (count < std::min({fitting_count, held_count, kMaxTargetCount}) &&
+         order_[next_index_ + count]->host == order_[next_index_ + count - 1]->host) {
+    ++count;
+  }
+  return count;
 }
 
 bool RequestScheduler::GrantRetry(ServiceClass service_class) {

@@ -103,6 +103,8 @@ class RequestScheduler {
   void RequestSampleOnContendedPort(double window_room);
   // Sends `count` requests without waiting for a time slot.
   void GrantImmediately(size_t count, uint32_t granted_size);
+  // How many of the next shards, whose replies take `work` each, get their grants in one frame.
+  [[nodiscard]] size_t CountFrameShards(PortWork work, Duration spread) const;
   bool GrantRetry(ServiceClass service_class);
   // Sends the next `count` requests or grants, for each of which `work` is reserved.
   void GrantShards(size_t count, const ReplyGrant& grant, PortWork work, Duration port_delay);
