@@ -62,7 +62,7 @@ struct GatherTuning {
     Duration min_response_timeout = 500us;
     // Retries also renew grants, so they are more frequent than those expire.
     Duration max_retry_interval = 50ms;
-    // Each check visits every shard, so checks are at least this far apart.
+    // Each check visits every unfinished shard, so checks are at least this far apart.
     Duration min_check_interval = 250us;
     // The tokens that a first request, and a proven loss, add to the budgets.
     double retries_per_request = 0.002;

@@ -64,7 +64,7 @@ Time LossRecovery::CheckShards() {
   Time next_time = kNever;
   std::vector<Shard*> round_shards;
   lacks_tokens_ = false;
-  for (Shard& shard : table_.GetShards()) {
+  for (Shard& shard : table_.GetUnfinished()) {
     if (!shard.IsAwaitingResponse()) continue;
     if (timer_.IsRelaySilent(shard)) {
       const Time bypass_time = relay_timeouts.GetDueTime(shard);

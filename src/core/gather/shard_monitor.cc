@@ -96,7 +96,8 @@ bool ShardMonitor::IsBacklogged(const Shard& shard) const {
 
 void ShardMonitor::CheckShards() {
   const Time now = services_.now;
-  for (Shard& shard : table_.GetShards()) {
+  table_.PruneUnfinished();
+  for (Shard& shard : table_.GetUnfinished()) {
     // A transfer recovers lost bytes itself, unless its sender has lost the reply.
     if (shard.state == ShardState::kReceiving && !shard.receiver->IsStalled())
       shard.wait_time = now + kGatherTuning.recovery.max_retry_interval / 10;

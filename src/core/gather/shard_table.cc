@@ -1,6 +1,7 @@
 #include "core/gather/shard_table.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace coflow {
 
@@ -98,6 +99,9 @@ ShardTable::~ShardTable() {
 }
 
 ReplicaSet ShardTable::GetReplicaSet(const Shard& shard, HostId host) const {
+  // Every reply gets here, and its shard's list is seldom in the CPU's cache.
+  if (host == shard.host && std::has_single_bit(shard.chosen_replicas))
+    return shard.chosen_replicas;
   const ReplicaList& replicas = replicas_[shard.index];
   const auto* found = std::ranges::find(replicas, host);
   return found == replicas.end() ? 0 : 1 << (found - replicas.begin());
@@ -112,6 +116,8 @@ bool ShardTable::HasBetterReplica(const Shard& shard) const {
 Shard* ShardTable::FindUnfinished(uint64_t index, HostId host) {
   if (index >= shards_.size()) return nullptr;
   Shard& shard = shards_[index];
+  // A reply touches all of its cache lines, whose misses can then overlap.
+  PrefetchForWriting(std::as_bytes(std::span(&shard, 1)));
   if (shard.state == ShardState::kHeld || shard.HasResult()) return nullptr;
   return host == shard.host || (GetReplicaSet(shard, host) & shard.chosen_replicas) != 0 ? &shard
                                                                                          : nullptr;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bit>
+#include <functional>
 #include <utility>
 
 #include "core/gather/replica_selector.h"
@@ -143,6 +144,14 @@ class ShardTable {
   // Ends the shard's reservation except for `kept_work`.
   void ReleaseReservation(Shard& shard, bool has_arrived, PortWork kept_work = {});
 
+  // Removes the shards that have a result from the list of GetUnfinished.
+  void PruneUnfinished() {
+    std::erase_if(unfinished_, [](const Shard& shard) { return shard.HasResult(); });
+  }
+
+  [[nodiscard]] std::span<const std::reference_wrapper<Shard>> GetUnfinished() const {
+    return unfinished_;
+  }
   std::span<Shard> GetShards() { return shards_; }
   [[nodiscard]] std::span<const Shard> GetShards() const { return shards_; }
   [[nodiscard]] ServiceKey GetServiceKey() const { return terms_.service; }
@@ -193,6 +202,7 @@ class ShardTable {
   ReplicaSelector& selector_;
   IngressPort& ingress_;
   std::vector<Shard> shards_;
+  std::vector<std::reference_wrapper<Shard>> unfinished_{shards_.begin(), shards_.end()};
   uint32_t responded_count_ = 0;
   bool has_replicas_ = false;
   std::array<uint32_t, static_cast<size_t>(ShardState::kFailed) + 1> counts_{};

@@ -17,7 +17,7 @@ bool StragglerMonitor::AreOthersTimely() const {
 }
 
 bool StragglerMonitor::HasFewLateShards(const ResponseTimeouts& timeouts) const {
-  const auto late_count = std::ranges::count_if(table_.GetShards(), [&](const Shard& shard) {
+  const auto late_count = std::ranges::count_if(table_.GetUnfinished(), [&](const Shard& shard) {
     return shard.state == ShardState::kAwaited && shard.request_count == 1 &&
            timeouts.GetDueTime(shard) <= services_.now;
   });
@@ -119,7 +119,7 @@ Time StragglerMonitor::CheckShards() {
   const bool has_few_late_shards = table_.HasReplicas() && HasFewLateShards(timeouts);
   Time next_time = kNever;
   silent_count_ = 0;
-  for (Shard& shard : table_.GetShards()) {
+  for (Shard& shard : table_.GetUnfinished()) {
     if (shard.IsAwaitingResponse())
       next_time = std::min(next_time, CheckSilence(shard, timeouts.ack));
     if (shard.IsAwaitingResponse() && table_.HasOtherReplica(shard))
