@@ -28,6 +28,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Where a service's handler runs](blocking-handlers.md)
 - [The embedded node](embedded-node.md)
 - [The CPU time of a gather's flow](gather-cpu.md)
+- [A shard runs a call to completion](run-to-completion.md)
 - [The busiest aggregator](busiest-aggregator.md)
 - [Gathers on separate machines](gathers-on-machines.md)
 
