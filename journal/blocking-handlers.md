@@ -30,7 +30,8 @@ only if an event arrives *during* a handler, and takes over only if the handler 
 `epoll_ctl` calls are within the noise above; a profile on separate machines charged them 2.3%.
 
 A handler that replies and then goes on blocking must not hold its reply back. `Reply` therefore never leaves
-work for "after the handler": it writes to the daemon's socket, or runs the embedded node, on the spot.
+work for "after the handler": it writes to the daemon's socket, or runs the embedded node, on the spot. Only the answers of a
+[batch](run-to-completion.md) wait, and they wake a spare thread first.
 
 Not built:
 

@@ -440,7 +440,7 @@ void CallServer::ExpireCall(Call& call) {
   SetAckTime(call, kNever);
 }
 
-void CallServer::SendWorkerEvents(WorkerEvents events) {
+void CallServer::SendWorkerEvents(WorkerEvents&& events) {
   for (const auto& [call, time] : events.overruns) {
     transmitter_.Post(call->spec.lead, HandlerOverrunFrame{call->key.first, call->key.second,
                                                            static_cast<uint32_t>(time / 1us)});

@@ -74,7 +74,7 @@ class CallServer {
   void CancelCall(Call& call, Duration rival_time);
   void EraseCall(Call& call);
   void ExpireCall(Call& call);
-  void SendWorkerEvents(WorkerEvents events);
+  void SendWorkerEvents(WorkerEvents&& events);
 
   Ports& ports_;
   NodeServices& services_;
