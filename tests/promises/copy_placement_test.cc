@@ -46,7 +46,9 @@ class CopyPlacementTest : public ScenarioTest {
   }
   void ExpectFlowsAfterRackLoss(const Coflow& coflow, uint64_t size) {
     EXPECT_EQ(CountCopiesByRack()[0], 0);
-    Restart(0, /*wipe_disk=*/true);
+    EXPECT_EQ(cluster->SumMetrics().rack_exposed_flows, 0);
+    for (HostId host = 0; host < kRackSize; ++host) LoseHost(host);
+    for (HostId host = 0; host < kRackSize; ++host) ASSERT_TRUE(GetHost(host).Start());
     EXPECT_EQ(ReadVerified(coflow, 0, size).size(), coflow.flows.size());
   }
 };
@@ -157,6 +159,7 @@ TEST_F(CopyPlacementTest, AMisplacedCopyStaysUntilItsSuccessorIsCommitted) {
   EXPECT_EQ(cluster->SumMetrics().held_copies, 2);
   cluster->GetFabric().SetFilter(nullptr);
   EXPECT_TRUE(cluster->RunUntil([&] { return CountCopiesByRack()[0] == 0; }));
+  cluster->RunFor(15s);
   ExpectFlowsAfterRackLoss(coflow, kSmallBytes);
 }
 
@@ -206,6 +209,13 @@ TEST_F(CopyPlacementTest, OneRackWithDataDirectoriesKeepsBothCopies) {
     EXPECT_EQ(cluster->SumMetrics().copies_rebuilt, 0);
     EXPECT_EQ(GetHost(0).GetMetrics().rack_exposed_flows, kRackSize);
   }
+}
+
+TEST_F(CopyPlacementTest, FlowsAreExposedWhileOneOfTwoRacksHasTheQuorum) {
+  StartRacks(2);
+  StoreFlows(0, {{0, 0, 1}}, kSmallBytes);
+  EXPECT_THAT(CountCopiesByRack(), testing::ElementsAre(0, 1));
+  EXPECT_EQ(GetHost(0).GetMetrics().rack_exposed_flows, 1);
 }
 
 TEST_F(CopyPlacementTest, NoFlowIsAcknowledgedInOneRackBecauseTheOthersAreFull) {
