@@ -71,4 +71,17 @@ in turn on one cluster, so my guess is interference from the previous one. The s
 
 ## Faults
 
-FAULTS
+Processes on one machine, through `coflowd`, with default settings and the scripts of `tests/reproductions/fleet`. Other jobs kept the load average of the 32 cores between 50 and 210.
+
+| Script | Runs | Result |
+|---|---|---|
+| `rack_disks`, 64 hosts | Both layouts, with senders inside and outside the rack; without labels and with outside senders | Every flow readable |
+| `rack_disks --labels late` | Both layouts | The data had moved after 2.4 and 2.7 s, and none of 1,946 coflows failed meanwhile |
+| `missed_copies`, 16 hosts | Both layouts and senders, and without labels | The copies were gone within 0.7 s of the miss |
+| `rack_disks_under_load`, 200 hosts | 3 | No flow lost or unreadable. Two copies in two racks after 14.2, 18.0 and 18.4 s |
+| `zone_outage`, 200 hosts | 5 | Nothing lost. In four runs no coflow among the other two zones failed. **One run missed the target** |
+| `rack_drain`, 48 hosts | 2 | No coflow failed. The first drain of 8 hosts took 0.5 s |
+| `rack_move`, 40 of 72 hosts | 2 | All named after 2.0 s, and moved after 2.5 and 12.3 s |
+
+In the run that missed, no coflow failed from 10 to 20 s after the cut, and then 243 of 475 missed their 3 s in the next 30 s. The load average was 200, and three other scripts shared the disk.
+Its logs were not kept, so the cause is unproven. In a later run the 200 daemons used a steady 4 to 6 cores through the whole outage, which speaks against a storm of repairs.
