@@ -33,6 +33,16 @@ TEST(MembershipCampaignTest, MirrorWithoutWitnessesFindsAnotherPartner) {
   }
 }
 
+// In these seeds, one rack has about half of the hosts.
+TEST(FailureDomainCampaignTest, EveryPromiseHoldsWhenRacksAndZonesFail) {
+  for (const auto& [seed, fault_mix] : {std::pair(700044, FaultMix::kRackLoss),
+                                        {701062, FaultMix::kRackLoss},
+                                        {700073, FaultMix::kFailureDomains}}) {
+    const SeedReport report = RunScenario(GenerateScenario(seed, fault_mix));
+    EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST_P(CampaignVariantTest, NoJobGetsWrongBytesBeyondTheFaultModel) {
   ExpectNoViolations(FaultMix::kManyDisks);
 }

@@ -212,9 +212,18 @@ class FleetOperationTest : public FleetTest,
     if (operation != Operation::kRecovery) return has_quorum;
     Restart(host);
     node.GetNode().RecoverHistory(node.GetLocalTime(), /*assume_current=*/true,
-                                  [](const Result<RecoverySummary>& /*result*/) {});
+                                  [host](const Result<RecoverySummary>& result) {
+                                    if (!result)
+                                      fmt::print("recover on host {}: {}\n", host,
+                                                 result.error().message);
+                                  });
     node.Wake();
-    return true;
+    const size_t running_count = std::get<FleetSize>(GetParam()).running_count;
+    const std::vector<HostId> registrars =
+        CandidateOrder(cluster->GetOptions().node, host)
+            .ListHosts(kRegistrarCount, [&](HostId other) { return other < running_count; });
+    return HasQuorum(Quorum::kWrite, registrars,
+                     [&](HostId other) { return !ContainsHost(down_hosts_, other); });
   }
   void FailHosts() {
     if (GetOperation() == Operation::kRecovery) {
