@@ -52,7 +52,8 @@ std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostR
        fmt::format("{} of the stored flows would not survive the loss of a rack",
                    exposed_flow_count),
        "Copies and voters move by themselves after a change of labels. If this lasts, run hosts "
-       "with a data directory and free space in at least three racks.");
+       "with a data directory and free space in at least four racks, or at least two in each of "
+       "three.");
   warn(repairing_hosts, "a repair is running, during which the loss of a rack can lose data",
        "Run `coflow doctor` again when these hosts are repaired.");
   warn(silent_hosts,
