@@ -29,6 +29,33 @@ on capacity, made no difference between 2 and 8. The short first lifetime did.
 
 Counting the word of leads that were themselves outliers gave 91.6% when a zone's links were narrow, against 99.9%. Withholding demotions from every overdue shard seemed to cost `racks` 2 points, which is within its noise; now only outliers go without.
 
+## Faults that move
+
+Simulator, 45 hosts, gathers of 15 to 45 shards, seed 1. A zone's fault moves every 333 ms; faults of whole hosts have 12 further hosts as leads. Each row adds to the one before.
+
+| Change | Slow | Stuck | Paused | Starved | 200 times slower CPU |
+|---|---|---|---|---|---|
+| With [trials](service-trials.md) | 98.9 | 99.0 | 99.5 | 99.0 | 70.0 |
+| A late call moves to a much better replica, even if all three are listed | 99.9 | 99.9 | 98.8 | 99.1 | 71.2 |
+| A silence lasts at most a quarter of the timeout | 99.8 | | 99.9 | 99.7 | 98.0 |
+| **The same, but at least twice the usual delay** | | | 99.8 | 99.2 | 96.8 |
+
+The late responses of a zone that resumed had raised the silence timeout beyond whole deadlines. Without its floor the bound took jitter for silence: seed 6083 of the performance campaign fell from 79.1 to 69.6, and has 77.1 with it.
+The last column still misses. A simulated host pays for a whole batch in advance, so that fault outlasts its phase; with phases of 2 s it has 100.
+
+A lead with 7 gathers a second had 98.5% on time and 19% more handler runs beside a zone with 30 ms of delay, since each entry expired before its next call. It now remembers a late Pong until one is timely: 100% and 1.5%.
+
+## What a starved lead spends
+
+On real processes that get 1 ms of every 20, a gather of 250 shards took 3.9 ms of CPU time, with 32 datagrams sent where 16 suffice, and 1.7 retries. Most of that time is the cold path of the replies.
+In the simulator (402 hosts, 44 starved) such a host also answered 69 Pings a second from the leads that skipped it. Their probability now rises with the entry's age, which left 34.
+Sending each update 6 times instead of 12 left 43, because the confirmation spread more slowly. `compare_probes.py` was not run again at full size.
+
+## Constants
+
+The weight by a gather's chance of success is deleted, and 13 other constants are merged or replaced by 1. They were removed together. Against the build before the trials, with seed 1: `compute` +0.5, `fanin` -0.1, `mixed` +0.2,
+`heavy-tailed` -0.1, `varied-handlers` 0.0. Deleting the hedge budget's win share, and averaging the slowest response over 8 gathers, each failed a test and were undone.
+
 ## Result
 
 [The matrix](../lab/benchmarks/slow_hosts/README.md) for a host, a rack and a zone that is killed, paused, stuck or slow. It was measured before a stalled replica counted toward the [limit on crashes](failover-limits.md).

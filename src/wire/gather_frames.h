@@ -272,6 +272,8 @@ struct GatherStatusFrame {
   bool is_caller_paused = false;  // The lead grants nothing until its caller reads again.
   // With kMissed, unless it is 0: another replica's handler has answered the call in this time.
   uint32_t rival_time_us = 0;
+  // With that, unless it is 0: unlike its peers, the host has not responded for this long.
+  uint32_t silence_us = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -279,7 +281,8 @@ struct GatherStatusFrame {
     SerializeTargets(codec, targets);
     if (Codec::kIsDecoder || is_caller_paused || rival_time_us > 0)
       SerializeTrailingFields(codec, is_caller_paused);
-    if (Codec::kIsDecoder || rival_time_us > 0) SerializeTrailingFields(codec, rival_time_us);
+    if (Codec::kIsDecoder || rival_time_us > 0)
+      SerializeTrailingFields(codec, rival_time_us, silence_us);
     codec.Require(status <= Status::kDemoted || status == Status::kMissed);
   }
 };

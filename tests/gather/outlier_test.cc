@@ -78,6 +78,39 @@ TEST_F(OutlierTableTest, ThirdOfTwoThousandHostsIsPassedOn) {
   EXPECT_EQ(hosts.size(), kZoneSize);
 }
 
+// The host reads every request at once, so only the leads can see that its link is slow.
+class SilenceReportTest : public OutlierTableTest {
+ protected:
+  void FeedSilence(HostId lead) {
+    transcript.Feed(lead, GatherStatusFrame{.gather = {.lead = lead},
+                                            .status = Status::kMissed,
+                                            .targets = {{0, 0}},
+                                            .rival_time_us = 100,
+                                            .silence_us = 30'000});
+  }
+  bool IsOutlier() { return transcript.GetHost().GetMetrics().is_outlier != 0; }
+};
+
+TEST_F(SilenceReportTest, OnlyLeadsInThreeRacksMakeTheHostReportItself) {
+  for (int index = 0; index < 20; ++index) {
+    for (const HostId lead : {5, 6, 7, 1}) FeedSilence(lead);
+  }
+  EXPECT_FALSE(IsOutlier());
+  FeedSilence(2);
+  EXPECT_TRUE(IsOutlier());
+}
+
+TEST_F(SilenceReportTest, EntryOfALastingTroubleLastsForSecondsAndThenExpires) {
+  for (int index = 0; index < 200; ++index) {
+    FeedSilence(1 + index % 3);
+    transcript.RunFor(30ms);
+  }
+  transcript.RunFor(2s);
+  EXPECT_GT(ListSentRecords(4).at(0).lifetime_ms, 3000);
+  transcript.RunFor(2s);
+  EXPECT_THAT(ListSentRecords(4), testing::IsEmpty());
+}
+
 class HostHealthTest : public GatherTest {
  protected:
   void CountOutlierFrames() {

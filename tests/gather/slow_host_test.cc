@@ -36,7 +36,9 @@ INSTANTIATE_TEST_SUITE_P(Kinds, HostFaultTest,
                                          HostFaultKind::kFailing, HostFaultKind::kSlowCpu,
                                          HostFaultKind::kShortPauses, HostFaultKind::kDelayedLink,
                                          HostFaultKind::kNarrowLink, HostFaultKind::kFlappingLink,
-                                         HostFaultKind::kCutPairs),
+                                         HostFaultKind::kCutPairs, HostFaultKind::kOneWayCuts,
+                                         HostFaultKind::kLossyLink, HostFaultKind::kPartlyStuck,
+                                         HostFaultKind::kSlowBursts),
                          GetFaultName);
 
 HostFault MakeFault(HostFaultKind kind, uint32_t victim_count) {
@@ -81,6 +83,25 @@ TEST_P(SlowHostDatagramTest, SlowHostGetsAtMostFivePercentMoreDatagrams) {
   const double fast_count = Simulate(load, fault).victim_datagram_count;
   fault.kind = GetParam();
   EXPECT_LE(Simulate(load, fault).victim_datagram_count, 1.05 * fast_count);
+}
+
+// The late responses of each zone that resumes must not hide the silence of the next.
+TEST(SlowHostTest, PauseThatMovesBetweenZonesCostsFewGathers) {
+  SlowHostLoad load = kMatrixLoad;
+  load.lead_count = 12;
+  ExpectFaultIsHidden(load, {.kind = HostFaultKind::kPaused,
+                             .victim_count = kMatrixZoneSize,
+                             .duration = 2s,
+                             .phase_count = 6});
+}
+
+TEST(SlowHostTest, LeadWithFewGathersAvoidsADelayedZone) {
+  SlowHostLoad load = kMatrixLoad;
+  load.lead_count = 1;
+  load.utilization = 0.004;
+  ExpectFaultIsHidden(
+      load,
+      {.kind = HostFaultKind::kDelayedLink, .victim_count = kMatrixZoneSize, .duration = 20s});
 }
 
 TEST(SlowHostTest, HotShardEjectsNoReplica) {

@@ -360,6 +360,7 @@ void CallServer::PrepareForGrant(HostId peer, const GrantFrame& frame) {
 
 void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   if (peer == frame.gather.lead) router_.Forward(frame);
+  if (frame.silence_us > 0) socket_health_.RecordSilence(peer, frame.silence_us * 1us);
   const CoflowKey key = frame.gather.GetKey();
   if (frame.status == Status::kDemoted) sender_.MergeStatus(key, frame.status);
   for (const auto [host, shard_index] : frame.targets) {

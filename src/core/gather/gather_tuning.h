@@ -60,6 +60,10 @@ struct GatherTuning {
     int retry_deviation_count = 6;
     int hedge_deviation_count = 4;
     Duration min_response_timeout = 500us;
+    // In a wide gather it is hedged at the latest at this multiple of the median delay, and at that
+    // multiple of the 90th percentile.
+    double median_hedge_factor = 3;
+    double tail_hedge_factor = 1.25;
     // Retries also renew grants, so they are more frequent than those expire.
     Duration max_retry_interval = 50ms;
     // Each check visits every unfinished shard, so checks are at least this far apart.
@@ -86,10 +90,15 @@ struct GatherTuning {
     // Unless it is confirmed, an entry lasts four times as long as its trouble has, within these.
     Duration min_outlier_lifetime = 60ms;
     Duration max_outlier_lifetime = 600ms;
+    // That of a host that loses hedges goes on growing, by the time that its trouble lasts.
+    Duration max_host_lifetime = 4s;
     Duration min_outlier_delay = 4ms;
     // A host reports itself when more than this share of about this many calls were late.
     double max_late_share = 0.15;
     int lateness_window = 16;
+    // The same for the calls that other replicas have answered while it was silent.
+    double max_silent_share = 0.05;
+    int silence_window = 128;
   } health;
 
   // Gather; journal/demotion-and-admission.md.

@@ -9,6 +9,7 @@ constexpr int kSendCount = 12;
 // Each frame also repeats this many entries, for the hosts that were idle when those changed.
 constexpr size_t kRepeatedEntryCount = 2;
 constexpr Duration kMinLifetime = kGatherTuning.health.min_outlier_lifetime;
+constexpr Duration kMaxHostLifetime = kGatherTuning.health.max_host_lifetime;
 constexpr Duration kMaxLifetime = kGatherTuning.health.max_outlier_lifetime;
 
 uint16_t ConvertToMilliseconds(Duration time) {
@@ -56,7 +57,7 @@ size_t OutlierTable::CountOutliers() const {
                                [&](const auto& entry) { return Find(entry.first).has_value(); });
 }
 
-void OutlierTable::ReportSelf(std::optional<ServiceKey> service, Duration delay) {
+void OutlierTable::ReportSelf(std::optional<ServiceKey> service, Duration delay, bool is_lasting) {
   const OutlierKey key{services_.options.host, service};
   Entry* entry = FindOrInsert(key);
   const Time now = services_.now;
@@ -66,7 +67,11 @@ void OutlierTable::ReportSelf(std::optional<ServiceKey> service, Duration delay)
   }
   ++services_.metrics.outlier_reports;
   // A long delay shows that the trouble has lasted.
-  const Duration lifetime = std::clamp(2 * delay, ComputeLifetime(*entry, now), kMaxLifetime);
+  Duration lifetime = std::clamp(2 * delay, ComputeLifetime(*entry, now), kMaxLifetime);
+  // Many hosts can be late for minutes. Each return of one delays gathers, and each confirmation
+  // reaches every host.
+  if (is_lasting && lifetime == kMaxLifetime && Find(key) && !AreMostHostsLate())
+    lifetime = std::clamp(entry->lifetime + (now - entry->GetTime()), lifetime, kMaxHostLifetime);
   MergeSharedEvidence(*entry, {key, std::nullopt, now, lifetime, delay});
 }
 
@@ -88,7 +93,7 @@ void OutlierTable::Accuse(const OutlierKey& key, Duration delay) {
   if (entry->shared_time > now - entry->GetConfirmationInterval()) return;
   if (IsRecent(std::exchange(entry->accusation_time, now)) || IsShared(*entry)) {
     entry->delay = Find(key) && delay != kNoAnswer ? std::max(delay, entry->delay * 7 / 8) : delay;
-    entry->lifetime = ComputeLifetime(*entry, now);
+    entry->lifetime = ComputeAccusedLifetime(*entry, now);
     entry->own_time = now;
   }
   MergeWitness(*entry, {key, services_.options.host, now, kMaxLifetime, delay});
@@ -114,15 +119,15 @@ void OutlierTable::MergeWitness(Entry& entry, const Evidence& evidence) {
   // An outlier sees everyone else late.
   if (!counts(evidence.time) || Find({*evidence.witness})) return;
   const FailureDomains& domains = services_.options.membership->domains;
-  auto* slot = std::ranges::find_if(entry.witnesses, [&](const Witness& witness) {
+  auto* slot = std::ranges::find_if(entry.witnesses, [&](const OutlierWitness& witness) {
     return domains.ShareRack(witness.host, *evidence.witness);
   });
   if (slot == entry.witnesses.end()) {
-    slot = std::ranges::min_element(entry.witnesses, {}, &Witness::time);
+    slot = std::ranges::min_element(entry.witnesses, {}, &OutlierWitness::time);
     if (counts(slot->time)) {
       const Time time = std::max({evidence.time, entry.witnesses[0].time, entry.witnesses[1].time});
-      return MergeSharedEvidence(
-          entry, {evidence.key, std::nullopt, time, ComputeLifetime(entry, time), evidence.delay});
+      return MergeSharedEvidence(entry, {evidence.key, std::nullopt, time,
+                                         ComputeAccusedLifetime(entry, time), evidence.delay});
     }
   } else if (counts(slot->time) &&
              evidence.time < slot->time + Scale(kMaxLifetime, kOutlierConfirmationShare)) {
@@ -148,7 +153,7 @@ void OutlierTable::HandleFrame(HostId peer, const OutlierFrame& frame) {
     const Evidence evidence{{record.host, record.service},
                             record.witness,
                             *sent_time - record.age_ms * 1ms,
-                            std::min<Duration>(record.lifetime_ms * 1ms, kMaxLifetime),
+                            std::min<Duration>(record.lifetime_ms * 1ms, kMaxHostLifetime),
                             record.delay_ms * 1ms};
     if (evidence.time + evidence.lifetime <= services_.now) continue;
     Entry* entry = FindOrInsert(evidence.key);

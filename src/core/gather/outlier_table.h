@@ -48,12 +48,21 @@ struct Outlier {
   Duration delay{};  // By how much it is late, or kNoAnswer.
 };
 
+// A lead that has seen a host late at `time`.
+struct OutlierWitness {
+  HostId host = kUnknownHost;
+  Time time = Time::min();
+};
+
 class OutlierTable {
  public:
   OutlierTable(NodeServices& services, Peers& peers) : services_(services), peers_(peers) {}
 
-  // This host, or its `service`, is late by `delay`.
-  void ReportSelf(std::optional<ServiceKey> service, Duration delay);
+  // This host is late by `delay`. With `is_lasting`, its entry grows beyond the usual lifetime.
+  void ReportHost(Duration delay, bool is_lasting) { ReportSelf(std::nullopt, delay, is_lasting); }
+  void ReportService(ServiceKey service, Duration delay) {
+    ReportSelf(service, delay, /*is_lasting=*/false);
+  }
   // The same for a `service` that has restarted, so that it gets its turns back gradually.
   void ReportRestart(ServiceKey service);
   // This lead has seen that of another host. Its own second such word makes an outlier for itself.
@@ -73,10 +82,6 @@ class OutlierTable {
   Bytes EncodeFrame(HostId peer, size_t room);
 
  private:
-  struct Witness {
-    HostId host;
-    Time time;
-  };
   struct Evidence {
     OutlierKey key;
     std::optional<HostId> witness;
@@ -96,7 +101,7 @@ class OutlierTable {
     Duration lifetime{};
     Duration delay{};
     // One in a third rack makes the entry shared.
-    std::array<Witness, 2> witnesses{{{kUnknownHost, Time::min()}, {kUnknownHost, Time::min()}}};
+    std::array<OutlierWitness, 2> witnesses;
   };
   struct Update {
     Evidence evidence;
@@ -110,6 +115,11 @@ class OutlierTable {
   }
   // The lifetime for new evidence from `time`.
   [[nodiscard]] static Duration ComputeLifetime(const Entry& entry, Time time);
+  // The same for that of a lead, which does not shorten a shared entry.
+  [[nodiscard]] Duration ComputeAccusedLifetime(const Entry& entry, Time time) const {
+    return std::max(ComputeLifetime(entry, time), IsShared(entry) ? entry.lifetime : Duration{});
+  }
+  void ReportSelf(std::optional<ServiceKey> service, Duration delay, bool is_lasting);
   // Null if the table is full.
   Entry* FindOrInsert(const OutlierKey& key);
   // Queues `evidence` for other hosts if it is new to this one.

@@ -46,13 +46,15 @@ ReplicaSelector::Standing ReplicaSelector::GetStanding(const SelectionTerms& ter
   return standing;
 }
 
-// A minority of the replicas cannot take the load of all. The fault may also have moved on, so the
-// outlier with the oldest evidence returns at once, unless that evidence is still being confirmed.
+// A minority of a service's hosts cannot take the load of all. The fault may also have moved on, so
+// the outlier with the oldest evidence returns at once, unless that evidence is still being
+// confirmed.
 ReplicaSelector::Standings ReplicaSelector::ListStandings(const SelectionTerms& terms,
                                                           const ReplicaList& replicas) {
   Standings standings;
   for (const HostId host : replicas) standings.push_back(GetStanding(terms, host));
-  while (2 * std::ranges::count(standings, 1.0, &Standing::turn_share) < std::ssize(standings)) {
+  while (terms.are_most_avoided &&
+         2 * std::ranges::count(standings, 1.0, &Standing::turn_share) < std::ssize(standings)) {
     Standing& oldest = *std::ranges::max_element(standings, {}, [](const Standing& standing) {
       return standing.turn_share < 1 ? standing.age : Duration::min();
     });
@@ -96,11 +98,16 @@ void ReplicaSelector::ProbeSkippedHost(HostId host) {
     return;
   }
   // One Ping lets a late host confirm its entry, and the others would only slow it down. So their
-  // probability rises with the entry's age, and is 1 only when the host's turns begin to return.
+  // probability rises with the entry's age, until the host's turns begin to return.
   const double ramp =
       (outlier->GetProgress() - kOutlierConfirmationShare) / (0.5 - kOutlierConfirmationShare);
+  const double probability =
+      ramp > 1
+          ? 0
+          : ramp * ramp *
+                std::min(1.0, 1.0 * kGatherTuning.health.max_outlier_lifetime / outlier->lifetime);
   if (outlier->delay == kNoAnswer ||
-      std::generate_canonical<double, 32>(services_.random) < ramp * ramp) {
+      std::generate_canonical<double, 32>(services_.random) < probability) {
     prober_.ProbeHost(host, /*are_others_timely=*/true);
   }
 }
@@ -140,7 +147,9 @@ Duration ReplicaSelector::GetDelay(ServiceKey service, HostId host) const {
 
 Duration ReplicaSelector::GetRelayPenalty(HostId host, const HostFilter& targets) {
   if (prober_.IsSilent(host)) return 4 * kRelayLossLifetime;
-  if (const std::optional<Duration> delay = outliers_.FindRecentDelay({host})) {
+  const std::optional<Outlier> outlier = outliers_.Find({host});
+  if (const std::optional<Duration> delay =
+          outlier ? outlier->delay : outliers_.FindRecentDelay({host})) {
     return kRelayLossLifetime +
            (*delay == kNoAnswer ? 2 * kRelayLossLifetime : std::min(*delay, kRelayLossLifetime));
   }

@@ -25,6 +25,8 @@ struct SelectionTerms {
   Duration queue_time{};
   // Whether the gather has time for a second call, if a returning outlier is still late.
   bool has_spare_time = true;
+  // Whether most replicas of the gather's first shards were outliers when it started.
+  bool are_most_avoided = false;
 };
 
 class ReplicaSelector {

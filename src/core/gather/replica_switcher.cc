@@ -188,7 +188,11 @@ void ReplicaSwitcher::CancelOtherCalls(const Shard& shard, HostId host, Duration
     // A replica that has failed learns that the request was not the cause.
     if ((table_.GetReplicaSet(shard, replica) & shard.failed_replicas) == 0 ||
         (rival_time > Duration::zero() && peers_.HasCapability(replica, Capability::kHostHealth))) {
-      writer_.SendCancellation({replica, shard.index}, rival_time);
+      const bool is_silent = replica == shard.first_host &&
+                             services_.GetReadTime() > shard.first_late_time &&
+                             !shard.HasResponded(table_.GetReplicaSet(shard, replica));
+      writer_.SendCancellation({replica, shard.index}, rival_time,
+                               is_silent ? services_.now - shard.first_start_time : Duration{});
     }
   }
 }

@@ -170,10 +170,11 @@ GatherStatusFrame RequestWriter::MakeStatusFrame(Status status) const {
           .issue_time = std::min(services_.now, request_.deadline)};
 }
 
-void RequestWriter::SendCancellation(CallTarget target, Duration rival_time) {
+void RequestWriter::SendCancellation(CallTarget target, Duration rival_time, Duration silence) {
   GatherStatusFrame frame = MakeStatusFrame(Status::kMissed);
   frame.targets = {target};
   frame.rival_time_us = rival_time / 1us;
+  frame.silence_us = silence / 1us;
   transmitter_.Post(target.host, frame);
 }
 

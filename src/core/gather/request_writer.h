@@ -37,7 +37,7 @@ class RequestWriter {
   bool ClearHedge() { return std::exchange(is_hedge_, false); }
   void SendStatus(std::span<const CallTarget> targets, Status status);
   // `rival_time` is that of the handler that has answered the shard, or 0.
-  void SendCancellation(CallTarget target, Duration rival_time);
+  void SendCancellation(CallTarget target, Duration rival_time, Duration silence);
 
   [[nodiscard]] CoflowSpec MakeSpec() const;
   // The most shards that one relay serves; 1 if the gather uses no relays.

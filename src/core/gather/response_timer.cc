@@ -78,7 +78,9 @@ ResponseTimeouts ResponseTimer::ComputeRetryTimeouts() const {
 ResponseTimeouts ResponseTimer::ComputeHedgeTimeouts() const {
   // On a busy port, the bytes of a second reply can cost another coflow its deadline.
   if (AreRepliesQueued()) return ComputeRetryTimeouts();
-  return ComputeTimeouts(IsUrgent() ? 0 : kRecovery.hedge_deviation_count);
+  ResponseTimeouts timeouts = ComputeTimeouts(IsUrgent() ? 0 : kRecovery.hedge_deviation_count);
+  timeouts.network = std::min(timeouts.network, straggler_delay_);
+  return timeouts;
 }
 
 Duration ResponseTimer::ComputeResponseBound() const {
@@ -106,7 +108,27 @@ bool ResponseTimer::RecordAnnouncement(const Shard& shard, Duration call_time, b
     delays_.AddResponse(shard.lateness);
     max_delay_ = std::max(max_delay_, shard.lateness);
   }
-  return is_first || (HasOwnEstimate() && !std::exchange(has_had_own_estimate_, true));
+  const bool has_new_estimate = HasOwnEstimate() && !std::exchange(has_had_own_estimate_, true);
+  return UpdateStragglerDelay(shard) || is_first || has_new_estimate;
+}
+
+// A few very late responses inflate the DelayModel's deviation. But responses arrive in about the
+// order of their delays, so the largest so far is a percentile of this gather's own.
+bool ResponseTimer::UpdateStragglerDelay(const Shard& shard) {
+  const uint32_t shard_count = table_.GetSize();
+  if (!table_.HasReplicas() || !HasSpareWorkers() ||
+      shard_count < services_.options.gather.sample_size)
+    return false;
+  max_arrival_delay_ = std::max(max_arrival_delay_, shard.lateness - services_.socket_delay);
+  const bool is_median = announcement_count_ == (shard_count + 1) / 2;
+  if (!is_median && announcement_count_ != shard_count - shard_count / 10) return false;
+  const Duration delay =
+      std::max(Scale(max_arrival_delay_,
+                     is_median ? kRecovery.median_hedge_factor : kRecovery.tail_hedge_factor),
+               kGatherTuning.health.min_outlier_delay);
+  if (delay >= std::min(straggler_delay_, delays_.GetUsualDelay())) return false;
+  straggler_delay_ = delay;
+  return true;
 }
 
 void ResponseTimer::RecordGroupResponse(const Shard& shard, Duration delay) {

@@ -47,6 +47,11 @@ class ResponseTimer {
   [[nodiscard]] Duration ComputeResponseBound() const;
   // Near the deadline, a hedge is useful only if it is early.
   [[nodiscard]] bool IsUrgent() const;
+  // False if the service's calls wait for a worker for over half of the network's mean delay. Its
+  // capacity is then worth more than the avoidance of a host that is often a little late.
+  [[nodiscard]] bool HasSpareWorkers() const {
+    return table_.GetQueueTime() < delays_.GetBound(0) / 2;
+  }
   // True while this host's own port, or a low switch queue, can hold the replies for long.
   [[nodiscard]] bool AreRepliesQueued() const;
 
@@ -64,11 +69,14 @@ class ResponseTimer {
   [[nodiscard]] Duration GetMaxSilence() const {
     return std::max(request_.timeout / 4, delays_.GetOutlierDelay());
   }
+  [[nodiscard]] bool HasStragglerDelay() const { return straggler_delay_ != Duration::max(); }
   [[nodiscard]] uint32_t GetAnnouncementCount() const { return announcement_count_; }
 
  private:
   [[nodiscard]] ResponseTimeouts ComputeTimeouts(int deviation_count) const;
   [[nodiscard]] bool HasOwnEstimate() const;
+  // Returns true if `straggler_delay_` has fallen.
+  bool UpdateStragglerDelay(const Shard& shard);
 
   Ports& ports_;
   NodeServices& services_;
@@ -81,6 +89,9 @@ class ResponseTimer {
   const Duration ack_delay_;
   std::vector<std::optional<Duration>> group_delays_;  // By Shard::group_index.
   Duration max_delay_{};
+  Duration max_arrival_delay_{};  // Of all announcements, without the wait in this host's socket.
+  // By this gather's own responses, one that is later than this is a straggler.
+  Duration straggler_delay_ = Duration::max();
   uint32_t announcement_count_ = 0;
   bool has_had_own_estimate_ = false;
 };

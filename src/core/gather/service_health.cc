@@ -53,7 +53,7 @@ bool ServiceHealth::IsStalled() const {
 
 bool ServiceHealth::CheckStall() {
   if (!IsStalled()) return false;
-  outliers_.ReportSelf(key_, services_.now - *busy_time_);
+  outliers_.ReportService(key_, services_.now - *busy_time_);
   return true;
 }
 
@@ -97,7 +97,7 @@ void ServiceHealth::RecordOvertaken(Duration run_time, Duration delay) {
   // Two trials suffice for a return, however long the fault has lasted.
   overtaken_share_ = std::min(overtaken_share_ + (1 - overtaken_share_) / kHealth.lateness_window,
                               4 * kHealth.max_late_share);
-  if (IsFaulty()) outliers_.ReportSelf(key_, delay);
+  if (IsFaulty()) outliers_.ReportService(key_, delay);
 }
 
 }  // namespace coflow

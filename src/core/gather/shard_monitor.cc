@@ -39,7 +39,7 @@ bool ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration call_t
   table_.RecordResponse(shard, host);
   shard.EndSilence();
   shard.expected_end_time = {};
-  if (have_timeouts_changed) RecordRequests();
+  if (have_timeouts_changed) timer_.HasStragglerDelay() ? RequestCheck() : RecordRequests();
   if (losses_.LacksTokens() && losses_.IsInTail()) RequestCheck();
   return is_outlier;
 }

@@ -7,6 +7,8 @@ namespace coflow {
 
 namespace {
 
+constexpr size_t kSampledShardCount = 16;  // For SelectionTerms::are_most_avoided.
+
 // Retries are frequent near the deadline, so a brief stall there must not hide a long transfer.
 bool WasMostlyTransferring(const Shard& shard) {
   return shard.receiver && (!shard.is_silent || shard.wait_time - shard.progress_time <
@@ -87,6 +89,13 @@ ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> rep
       ingress_(ingress),
       shards_(replicas_.size()) {
   counts_[static_cast<size_t>(ShardState::kHeld)] = shards_.size();
+  int balance = 0;
+  for (const ReplicaList& hosts :
+       std::span(replicas_).first(std::min<size_t>(replicas_.size(), kSampledShardCount))) {
+    if (hosts.size() == 1) continue;
+    for (const HostId host : hosts) balance += IsAvoided(host) ? 1 : -1;
+  }
+  terms_.are_most_avoided = balance > 0;
   for (size_t index = 0; index < shards_.size(); ++index) {
     shards_[index].index = index;
     has_replicas_ |= replicas_[index].size() > 1;

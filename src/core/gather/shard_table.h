@@ -100,6 +100,7 @@ struct Shard {
   Duration lateness{};            // Of the announcement, after GetDueTime.
   Time progress_time;             // Of the last new bytes or CallProgressFrame.
   Time first_start_time;          // When `first_host` was sent the body.
+  Time first_late_time = kNever;  // From then a silence of `first_host` is that host's own fault.
   Time retry_time = kNever;       // When `host` was sent the first retry that it has not answered.
   Time expected_end_time;         // Of the call, as `host` has estimated it.
   Time announcement_time;
@@ -155,6 +156,7 @@ class ShardTable {
   std::span<Shard> GetShards() { return shards_; }
   [[nodiscard]] std::span<const Shard> GetShards() const { return shards_; }
   [[nodiscard]] ServiceKey GetServiceKey() const { return terms_.service; }
+  [[nodiscard]] Duration GetQueueTime() const { return terms_.queue_time; }
   [[nodiscard]] uint32_t GetSize() const { return shards_.size(); }
   [[nodiscard]] uint32_t GetCount(ShardState state) const {
     return counts_[static_cast<size_t>(state)];
@@ -196,7 +198,7 @@ class ShardTable {
   }
 
  private:
-  const SelectionTerms terms_;
+  SelectionTerms terms_;
   const std::vector<ReplicaList> replicas_;
   const uint32_t replica_offset_;
   ReplicaSelector& selector_;

@@ -1,8 +1,12 @@
-// Judges how late this host reads the requests in its socket, against the delay that their leads
-// see from other hosts, and reports the host to the OutlierTable if that happens often.
+// Judges how late this host responds to requests, and reports it to the OutlierTable if that
+// happens often. Only the host sees all of its calls, so only it can tell a share of them from
+// chance.
+//
+// It measures how long requests wait in its socket. But a virtual machine or a link can also delay
+// them before that, so leads tell it of the calls that it was too late for.
+// See journal/slow-hosts-on-machines.md.
 #pragma once
 
-#include "core/gather/gather_tuning.h"
 #include "core/gather/outlier_table.h"
 
 namespace coflow {
@@ -14,35 +18,31 @@ class SocketHealth {
 
   // Call for each request, with RequestBody::usual_delay_us. Returns true if it was read late, and
   // the host is an outlier.
-  bool RecordRequest(Duration usual_delay) {
-    max_timely_delay_ = std::max(usual_delay, kGatherTuning.health.min_outlier_delay);
-    return RecordRead();
-  }
+  bool RecordRequest(Duration usual_delay);
   // An outlier gets Pings in place of requests.
   void RecordPing() {
     if (IsOutlier()) RecordRead();
   }
+  // Another replica has answered a call of `lead`, for which this host was silent for `silence`.
+  void RecordSilence(HostId lead, Duration silence);
   [[nodiscard]] bool IsOutlier() const {
     return outliers_.Find({services_.options.host}).has_value();
   }
 
  private:
-  bool RecordRead() {
-    const GatherTuning::Health& tuning = kGatherTuning.health;
-    const bool is_late = services_.socket_delay > max_timely_delay_;
-    late_share_ += ((is_late ? 1 : 0) - late_share_) / tuning.lateness_window;
-    max_delay_ =
-        std::max(services_.socket_delay, max_delay_ - max_delay_ / (4 * tuning.lateness_window));
-    if (!is_late || late_share_ <= tuning.max_late_share) return false;
-    outliers_.ReportSelf(std::nullopt, max_delay_);
-    return true;
-  }
+  bool RecordRead();
+  [[nodiscard]] bool IsOftenSilent() const;
 
   const NodeServices& services_;
   OutlierTable& outliers_;
   Duration max_timely_delay_ = kGatherTuning.health.min_outlier_delay;
-  double late_share_ = 0;  // A moving average over the requests.
-  Duration max_delay_{};   // The longest recent one.
+  Duration max_delay_{};  // The longest recent one.
+  // Moving averages over the requests.
+  double late_share_ = 0;
+  double silent_share_ = 0;
+  Duration mean_silence_{};
+  // The last leads in three racks that have reported a silence, newest first.
+  std::array<OutlierWitness, 3> witnesses_;
 };
 
 }  // namespace coflow

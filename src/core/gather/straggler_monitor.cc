@@ -96,15 +96,25 @@ Time StragglerMonitor::CheckLateness(Shard& shard, const ResponseTimeouts& timeo
     shard.is_transfer_slow = true;
     late_time = now;
   }
+  // The group of a late relay has got the request only recently.
+  if (shard.state == ShardState::kAwaited && shard.request_count == 1 && shard.is_relayed) {
+    late_time +=
+        std::max(timer_.GetGroupDelay(shard).value_or(Duration::zero()) - timeouts.network / 2,
+                 Duration::zero());
+  }
   if (late_time > now) return late_time;
+  if (timer_.HasSpareWorkers() && shard.host == shard.first_host && shard.OwesAcknowledgement() &&
+      !timer_.IsRelaySilent(shard) && AreOthersTimely()) {
+    shard.first_late_time = shard.GetDueTime(timeouts.ack) + timeouts.network;
+  }
   if (table_.IsOnOutlier(shard) && table_.HasBetterReplica(shard) &&
       (!shard.receiver || shard.receiver->IsStalled() || shard.is_transfer_slow) &&
       switcher_.TryLeaveHost(shard, model_.prober.IsSilent(shard.host))) {
     return kNever;
   }
   if (!IsBackground(demand_.GetServiceClass())) {
-    if (switcher_.GetOvertakenCount() >= kSampleHedgeCount ||
-        (has_few_late_shards && !timer_.IsRelaySilent(shard))) {
+    if ((switcher_.GetOvertakenCount() >= kSampleHedgeCount || has_few_late_shards) &&
+        !timer_.IsRelaySilent(shard)) {
       switcher_.TryHedge(shard, timer_.IsUrgent());
     } else if (!has_few_late_shards && sample_hedge_count_ < kSampleHedgeCount) {
       sample_hedge_count_ += switcher_.TryHedge(shard, /*is_urgent=*/true);
