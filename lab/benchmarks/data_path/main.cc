@@ -250,6 +250,6 @@ int main(int argc, char** argv) try {
     }
   }
 } catch (const std::exception& error) {
-  fmt::print(stderr, "error: {}\n", error.what());
+  std::fprintf(stderr, "error: %s\n", error.what());
   return 1;
 }
