@@ -32,7 +32,7 @@ The median and the range of three alternating runs, seeds 21 to 23. 0.6.0 is a R
 | 5 KB | 381 | 195 (189 to 223) | **211** (202 to 259) | |
 | 20 KB | 182 | 66 (66 to 72) | **65** (60 to 67) | |
 
-The aggregator has little to spare. While builds loaded the other CPUs, nearly the same code had 58% on time at 704 a second, and 74% to 77% at 500.
+The aggregator has little to spare. With two CPUs, and builds on the others, an earlier commit with these frames had 58% on time at 704 a second, and 74% to 77% at 500.
 
 Simulator, `aggregator` on 400 hosts behind a 128 KiB port with a Poll every 300 µs, for 1 s; the median and the worst of seeds 31 to 33:
 
