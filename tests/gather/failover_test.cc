@@ -19,6 +19,26 @@ TEST_F(FailoverTest, LostRequestIsRepeatedLongBeforeItsHandlerWouldEnd) {
   EXPECT_EQ(GetLeadMetrics().losses_proven, 1);
 }
 
+// The host cannot tell when the stall ends, so it says that the call needs all of its time.
+TEST_F(FailoverTest, LostReplyOfACallThatWaitedInAStallIsRepeated) {
+  worker_count = 1;
+  Start({.host_count = 3});
+  handler = [&](HostId, const ServiceCall& call) {
+    return Answer{MakeReply(call), call.coflow_id == 1 ? 200ms : 1ms};
+  };
+  for (int index = 0; index < 3; ++index) ExpectComplete(Launch({.timeout = 3s, .shards = {{1}}}));
+  Launch({.id = 1, .timeout = 3s, .shards = {{1}}}, 2);
+  cluster->RunFor(50ms);
+  Observation& seen = Launch({.timeout = 3s, .shards = {{1}}});
+  cluster->RunFor(140ms);
+  cluster->GetFabric().SetFilter(
+      [](const SimulatedDatagram& datagram) { return datagram.destination != 0; });
+  cluster->RunFor(20ms);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram&) { return true; });
+  ExpectComplete(seen);
+  EXPECT_EQ(GetLeadMetrics().losses_proven, 1);
+}
+
 // The parameter is true if the node dies with the handler, as an embedded one does.
 class CrashingRequestTest : public GatherTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Embedded, CrashingRequestTest, testing::Bool());

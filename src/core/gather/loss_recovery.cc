@@ -27,8 +27,10 @@ Time LossRecovery::ComputeRetryTime(const Shard& shard, ResponseTimeouts timeout
       shard.state == ShardState::kAwaited ? Duration{} : shard.wait_time - shard.start_time);
   timeouts.network =
       std::max(timeouts.network, std::min(backoff, ComputeRoundInterval(shard.wait_time)));
-  const Time time =
-      std::max(timeouts.GetDueTime(shard), shard.expected_end_time + timeouts.network);
+  // Whatever the host expects, a lost reply must leave time for a retry.
+  const Time end_time = std::min(shard.expected_end_time,
+                                 request_.deadline - (request_.deadline - shard.wait_time) / 3);
+  const Time time = std::max(timeouts.GetDueTime(shard), end_time + timeouts.network);
   // The lookup is needed only for the few shards that are overdue.
   return time > services_.now ? time : time + 2 * table_.GetHostDelay(shard);
 }
