@@ -107,6 +107,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [What one job can do to the others](event-loop-stalls.md)
 - [What a wake-up costs, and how many a flow needs](wake-up-cost.md)
 - [CPU per flow](cpu-per-flow.md)
+- [The cost of an iteration, and batches by peer](event-loop-cost.md)
 - [The busiest receiver](busiest-receiver.md)
 - [Moving bytes between a job and its daemon](client-transport.md)
 - [A client I/O thread that waits for nobody](client-without-locks.md)
