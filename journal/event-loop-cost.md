@@ -30,6 +30,8 @@ Two consequences were found by reading, before any run.
 
 In the simulator, with 32 shards, 2 KB replies and a poll every 200 µs, one gather takes two datagrams for each flow, and 12 concurrent ones under 0.75. `GatherBatchingTest` guards both counts.
 
+The simulator's `fanin` and `compute` are unchanged: the medians of three seeds are 93.5% and 96.0% (95.8% before), and the worst 91.4% and 95.6%.
+
 Coalescing gains nothing by itself on an embedded shard, which in 0.6.0 ran a Poll after each answer. It needs the answers of a batch to share one Poll.
 
 ## Capacity: no gain
@@ -50,7 +52,7 @@ first, third and fourth rows. Against those, coflow has 1.3 to 2.2 times gRPC's 
 Batches hardly form. At its capacity a shard still spends 42 to 60 µs on a flow of 2 KB, and the TLS program's 3. Single runs on the busy machine showed why:
 
 - **The shedder acts before the batches grow.** The TLS program reaches its capacity with saturated CPUs and a standing queue, which is its batch. With 32 shards and 4,000 to 9,000 gathers a second,
-  coflow shed 29% to 68% of them while its shards used 1.6 to 2.3 of their four CPUs. At most 43% of the lead's control datagrams were saved, and at most 24% of the replies' datagrams.
+  coflow shed 29% to 68% of them while its shards used 1.6 to 2.3 of their four CPUs. At most 43% of the lead's control datagrams were saved, and it received at least 0.69 datagrams for each request.
 - **The lead seldom has two gathers in one iteration.** A caller that finds the node free sends its gather's requests itself, and the send thread lets the loop keep up with single datagrams. The shards pay for that.
   With `io_threads = 0`, the lead saved 17% to 43% of its datagrams, against 5% to 14%.
 - **Relays are not the cause.** With a request for each shard, which needs no relay, 200 shards completed about as many gathers.
