@@ -51,3 +51,7 @@ Most of the remaining misses with timeouts over 60 ms were led by a slow machine
 
 **Cost elsewhere.** In the simulator, `compute` with 3 replicas on 224 noisy hosts (seed 1) fell from 77.9 to 74.0. So both changes now apply only while the service's calls hardly wait for workers, which gave 76.3.
 A zone's slow handlers that move every 333 ms left 98.6, 99.8 and 99.9 with seeds 7 to 9, against 99.6, 99.5 and 99.9 before.
+
+## The third question
+
+Does the combination that was kept, with the cheaper data path and the new admission, reach half of bare UDP's misses with three replicas, and come within 5 points with one?
