@@ -31,6 +31,7 @@ LED_COFLOW = "core/status/led_coflow.cc"
 WATCHERS = "core/status/watchers.cc"
 WITNESS = "core/replication/witness.cc"
 WITNESS_GROUP = "core/replication/witness_group.cc"
+WITNESS_PLACEMENT = "core/replication/witness_placement.cc"
 WITNESS_SET = "core/replication/witness_set.cc"
 TRANSFER = "core/transfer/outbound_transfer.cc"
 
@@ -46,10 +47,15 @@ MUTANTS = [
         [
             (
                 "core/gather/gather.cc",
-                "shard->receiver->GetTransfer().GetSender() == peer) { AcceptData",
+                "shard->receiver->GetSender() == peer) { AcceptData",
                 "true) { AcceptData",
             ),
             ("core/gather/message_receiver.cc", "? message : nullptr", "? message : message"),
+            (
+                "core/gather/reply_receiver.cc",
+                "ComputeChecksum({bytes_, size_}) == checksum_ ? std::move(reply) : nullptr",
+                "reply",
+            ),
         ],
     ),
     Mutant(
@@ -433,7 +439,7 @@ MUTANTS = [
     Mutant(
         "drain-last-witness",
         "P1/unsafe-drain",
-        [(WITNESS_GROUP, "return (IsOwner() ? 1 : 2) -", "return (IsOwner() ? 0 : 2) -")],
+        [(WITNESS_PLACEMENT, "return (IsOwner() ? 1 : 2) -", "return (IsOwner() ? 0 : 2) -")],
     ),
     Mutant(
         "call-lost-flows-released",
