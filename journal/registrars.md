@@ -43,7 +43,7 @@ One of those seeds had another cause: a deputy resigned because a registrar that
 
 ## What remains
 
-- Hosts that return from `removed_host_ids` with their directories, beyond the margin, or that kept running behind a partition. The fault model states that.
+- Hosts that return from `removed_host_ids` with their directories, beyond the margin, or that kept running behind a partition, still undo a release ([K1003](bug-1003-superseded-history-undoes-release.md)).
 - A `recover` on a new directory can know only an outdated list, if the owner had replaced most of it and only those former registrars respond. It must also reach half of its first 13 candidates, which makes that unlikely but proves nothing.
-  A wrong answer then needs a second loss of that disk while all of them are silent again.
-- A `recover` that finds a joint set or two histories needs responses from half of each list, but waits for the syncs of only one.
+  A wrong answer then needs a second loss of that disk while all of them are silent again. Nine real daemons show it ([K1230](bug-1230-outdated-registrars-undo-release.md)).
+- A `recover` that finds a joint set or two histories needs responses from half of each list, but waits for the syncs of only one ([K1231](bug-1231-unsynced-registrars-undo-release.md)).

@@ -15,44 +15,28 @@ By default, all six cases run. --control keeps those hosts running with their di
 """
 
 import argparse
-import asyncio
 import itertools
-import time
 
 import support
+from recovery_support import (
+    check_released_flow,
+    create_case_cluster,
+    partition_hosts,
+    recover_host,
+    store_flow,
+)
 
 ORDERS = ("down", "removed", "emptied")
 FAULTS = ("stopped", "partitioned")
 
 
-async def wait_for_startup(cluster: support.Cluster, host: int) -> None:
-    end_time = time.monotonic() + 60
-    while await cluster.get_history_state(host) in ("down", "starting"):
-        support.require(time.monotonic() < end_time, f"host {host} is still starting")
-        await asyncio.sleep(0.2)
-
-
-async def recover_host(cluster: support.Cluster, **settings: list[int]) -> tuple[int, str]:
-    cluster.write_cluster_file(**settings)
-    await cluster.restart_node(0)
-    await wait_for_startup(cluster, 0)
-    return await cluster.run_command("recover", host=0)
-
-
-async def run_case(
-    cluster: support.Cluster, order: str, fault: str, is_control: bool, coflow_id: int
-) -> list[str]:
+async def run_case(cluster: support.Cluster, order: str, fault: str, is_control: bool) -> list[str]:
     host_count, old_voter_count = (5, 3) if order == "down" else (9, 4)
-    cluster.set_link_faults("dropped", [])
     await cluster.start_cluster(host_count)
     old_voters = (await cluster.get_voters(0))[:old_voter_count]
     others = [host for host in cluster.hosts[1:] if host not in old_voters]
-    coflow = await cluster.create_coflow(0, coflow_id, [[0, 0, old_voters[0]]], timeout=5)
-    await coflow.start_call(0, "open")
-    support.require("error" not in await coflow.start_send(old_voters[0], 0, 0), "send failed")
-    await cluster.wait_for_repair(30)
-    links = list(itertools.product(old_voters, [0, *others]))
-    cluster.set_link_faults("dropped", links + [(b, a) for a, b in links])
+    coflow = await store_flow(cluster, old_voters[0])
+    partition_hosts(cluster, old_voters)
     for host in old_voters if fault == "stopped" else []:
         await cluster.stop_node(host)
     settings = {}
@@ -79,33 +63,17 @@ async def run_case(
         if not is_control:
             cluster.replace_disk(host)
         await cluster.start_node(host)
-    cluster.set_link_faults("dropped", [])
+    partition_hosts(cluster, [])
     for host in (old_voters if fault == "stopped" else []) + [0]:
         await cluster.start_node(host)
-    await wait_for_startup(cluster, 0)
-
-    read = await support.wait_for_call(coflow.start_call(0, "read"), 30)
-    print(f"{order}, {fault}: {support.describe_result(read)}")
-    if read.get("error") == "UnavailableError" and "coflow recover" in support.describe_result(
-        read
-    ):
-        await cluster.recover_hosts(hosts=[0])
-        read = await support.wait_for_call(coflow.start_call(0, "read"), 30)
-    if read.get("error") in ("NotFoundError", "OutcomeUnknownError"):
-        return []
-    return [f"{order}, {fault}: Read of a released flow: {support.describe_result(read)}"]
+    return await check_released_flow(cluster, coflow, f"{order}, {fault}")
 
 
 async def run_scenario(cluster: support.Cluster, options: argparse.Namespace) -> list[str]:
     violations = []
-    for index, (order, fault) in enumerate(itertools.product(options.orders, options.faults)):
-        directory = cluster.directory / f"case{index}"
-        directory.mkdir()
-        case_cluster = support.Cluster(options, directory)
-        try:
-            violations += await run_case(case_cluster, order, fault, options.control, 1 + index)
-        finally:
-            await case_cluster.stop_processes()
+    for order, fault in itertools.product(options.orders, options.faults):
+        async with create_case_cluster(cluster, options, f"{order}-{fault}") as case_cluster:
+            violations += await run_case(case_cluster, order, fault, options.control)
     return violations
 
 
