@@ -56,6 +56,9 @@ Sending each update 6 times instead of 12 left 43, because the confirmation spre
 The weight by a gather's chance of success is deleted, and 13 other constants are merged or replaced by 1. They were removed together. Against the build before the trials, with seed 1: `compute` +0.5, `fanin` -0.1, `mixed` +0.2,
 `heavy-tailed` -0.1, `varied-handlers` 0.0. Deleting the hedge budget's win share, and averaging the slowest response over 8 gathers, each failed a test and were undone.
 
+With 16 of 2,000 simulated hosts 14 times slower and one replica (seed 61), 69.9% were on time before the trials, 69.2% with them, and 64.1% after the changes of these three sections, with twice as many gathers shed.
+The cause is not found. It is not the constants, the late Pongs or the repeated entries. The new read time of a lead, and other commits of that period, remain. On 500 hosts three seeds show no loss.
+
 ## Result
 
 [The matrix](../lab/benchmarks/slow_hosts/README.md) for a host, a rack and a zone that is killed, paused, stuck or slow. It was measured before a stalled replica counted toward the [limit on crashes](failover-limits.md).
