@@ -168,14 +168,13 @@ void AcknowledgementChecker::ReleaseCoflow(size_t index) {
          });
 }
 
-void AcknowledgementChecker::AuditCoflows(bool have_witnesses_restarted) {
+void AcknowledgementChecker::AuditCoflows(const std::set<HostId>& uncertain_leads) {
   for (Coflow& coflow : coflows_) {
     if (!coflow.is_complete || coflow.is_forgotten ||
         !cluster_.GetHost(coflow.receiver).IsRunning())
       continue;
-    SubmitRead(coflow, {.is_audit = true,
-                        .may_lack_status = have_witnesses_restarted &&
-                                           !cluster_.GetHost(coflow.lead).IsRunning()});
+    SubmitRead(coflow,
+               {.is_audit = true, .may_lack_status = uncertain_leads.contains(coflow.lead)});
   }
   if (!cluster_.RunUntil([&] { return pending_audit_count_ == 0; }))
     violations_.Add("P4/unfinished", fmt::format("{} reads did not end", pending_audit_count_));

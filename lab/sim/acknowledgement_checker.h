@@ -22,8 +22,8 @@ class AcknowledgementChecker {
   void ReadCoflow(size_t index) { SubmitRead(coflows_[index], {}); }
   void ReleaseCoflow(size_t index);
   // Every acknowledged coflow whose receiver runs must be readable, or else released.
-  // If `have_witnesses_restarted`, the coflow of a stopped lead may need allow_unknown_status.
-  void AuditCoflows(bool have_witnesses_restarted = false);
+  // The coflows of `uncertain_leads` may need allow_unknown_status.
+  void AuditCoflows(const std::set<HostId>& uncertain_leads = {});
   // From now on, several disks may fail at once.
   void AllowDestroyedFlows() { may_destroy_flows_ = true; }
   // The job gives up the coflows that `host` receives.

@@ -110,19 +110,31 @@ class FailureDomainRun final : private AuditedRun {
     const std::vector<HostId> hosts = ListDomainHosts(labels_, &HostLabels::rack, DrawMember());
     const std::vector<HostId> survivors = ListMembersWithout(hosts);
     const Duration max_interval = DrawChance(0.7) ? 0s : 20ms;
+    std::map<HostId, std::vector<HostId>> witnesses_by_lead;  // With an unrecorded outcome.
     for (const HostId id : hosts) {
+      const NodeMetrics metrics = cluster_.GetHost(id).GetMetrics();
+      if (metrics.running_lead_coflows + metrics.unrecorded_outcomes > 0)
+        witnesses_by_lead[id] = cluster_.GetHost(id).GetNode().GetHistoryStatus().witnesses;
       if (DrawChance(0.5)) cluster_.GetHost(id).LosePower();
       ReplaceDisk(id, DrawChance(0.7)
                           ? std::nullopt
                           : std::optional(DrawRestoreKind(sampler_, /*may_keep_id=*/false)));
       cluster_.RunFor(Scale(max_interval, sampler_.DrawUniform()));
     }
-    const bool has_crashes = DrawChance(0.3);
-    if (has_crashes) CrashHosts(DrawChance(0.5) ? survivors : std::vector{DrawHost(survivors)});
+    // See docs/api.md#lost-hosts: the answer of a witness that has restarted does not count.
+    std::set<HostId> uncertain_leads;
+    if (DrawChance(0.3)) {
+      const auto crashed_hosts = DrawChance(0.5) ? survivors : std::vector{DrawHost(survivors)};
+      CrashHosts(crashed_hosts);
+      for (const auto& [lead, witnesses] : witnesses_by_lead) {
+        if (std::ranges::find_first_of(witnesses, crashed_hosts) != witnesses.end())
+          uncertain_leads.insert(lead);
+      }
+    }
     if (DrawChance(0.5)) {
       CheckSurvivors(survivors, "the loss of a rack");
       CheckRepair(survivors);
-      checker_.AuditCoflows(/*have_witnesses_restarted=*/has_crashes);
+      checker_.AuditCoflows(uncertain_leads);
     }
     const double max_start_interval = sampler_.DrawLogUniform(1e-3, 10);
     for (const HostId id : hosts) {

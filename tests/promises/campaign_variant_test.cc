@@ -38,7 +38,7 @@ TEST(FailureDomainCampaignTest, EveryPromiseHoldsWhenRacksAndZonesFail) {
   for (const auto& [seed, fault_mix] : {std::pair(700044, FaultMix::kRackLoss),
                                         {701062, FaultMix::kRackLoss},
                                         {700073, FaultMix::kFailureDomains}}) {
-    const SeedReport report = RunScenario(GenerateScenario(seed, fault_mix));
+    const SeedReport report = RunSeed(seed, fault_mix);
     EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
   }
 }
