@@ -79,3 +79,36 @@ It was wider than [its argument](erasure-evidence.md#the-limit-of-the-evidence) 
 The first two pairs of runs in that argument are indistinguishable only if no reachable host knows of the success, which the checker does not verify.
 
 **The erasure of a missed coflow's copies on the word of its original lead** satisfies rule 5. That lead cannot have lost a success of its own, and since the fix of K1010 it announces no miss that a replacement can have contradicted.
+
+## The third review
+
+This model-run review read the changes from 89e1ce77 to 11a513f1, and the read barrier's. Its author wrote no product code, and judged by reading unless a row names a run.
+Its own two changes, in the first table, have had no second review.
+
+| Weakened | What was lost | Now |
+|---|---|---|
+| `failure-domains`, loosened after 4 of 1,000 seeds had failed | It excused `outcome_unknown` for every coflow of a lost lead after any crash. [The documented limit](../docs/api.md#lost-hosts) needs a receiver without the outcome, and a restarted witness | The lead must have had a running coflow or an unrecorded outcome, and one of its witnesses must have crashed. Those four seeds and 600 from 720000 pass. The rule still covers all coflows of such a lead |
+| `FailureDomainCampaignTest` | It ran seed 700073 through `RunScenario`, which is not the mix `failure-domains` | It calls `RunSeed`. The seed passes in `coflow sim` |
+| The partitioned cases of `SupersededHistoryTest.RemovedVoters*` and `superseded_history_undoes_release` | They end before their assertion. With the old steps, real daemons **deliver a released flow** | [K1003](bug-1003-superseded-history-undoes-release.md) is open again, with a script that is expected to fail |
+
+| Weaker, and not restored | Change |
+|---|---|
+| Every `ScenarioTest` | It keeps the id order, which the product uses only up to eight hosts. For larger clusters, the hash order is covered by `FleetTest`, the campaigns and the scripts |
+| `UndrainAfterTheLoss...`, `drained_cluster_depends_on_one_host` | `recover` is refused until the silent registrar is declared removed. The product promises less |
+| `HostThatHasResumedASupersededHistory...` | Six hosts and a declaration replace four and an omission, which is now refused. Its checks of the read are unchanged |
+| `UnansweredHandshakesDelayLaterOnes` | 93 peers instead of 78, because the search has its own window. The product costs more |
+| `FleetOperationTest` | Its drain starts 40 s after the failure. No test bounds a drain that starts with it; see [K1110](bug-1110-drain-waits-for-set-without-quorum.md) |
+| `fleet/rack_outage --no-labels`, `fleet/rack_removed` | They accept `recover --assume-current`: on up to 7 hosts, and on any number unless labels and `--control` are given |
+| `BulkCoflowWithoutWitnesses...` | The error replaces a miss that can be wrong, which is right. Nothing replaces its check of `unreachable_peers` |
+
+| Accepted | Tests |
+|---|---|
+| Stricter | The four tests that the second review found weaker have their old form. `CopyPlacementTest` loses the whole rack. `NoRollbackExcusesAnErasure`, `NestedFailoverTest`, `ReusedIdTest`, and the rules of `check_history.py` for stalls and lost disks |
+| As strict | `CampaignVariantTest` has the same seeds. The scripts that take their roles from `history.witnesses`. The new texts of errors. The control of `isolated_replaced_daemon_returns_released_flow` |
+| A changed setup, with the same assertions | `MirrorAndRepairOfOneAttemptBothEnd` still asserts that the mirrors exist. The test of gRPC statuses refills a documented budget |
+| Only limits that no promise depends on | CTest's timeout under the sanitizers. The 8 datagrams of `OnlyAReadAfterTheLeaseAsksTheWitnesses` |
+
+**The simulated operator restarts a daemon** if the error of `recover` says so. That is accepted, since a real operator would, and it excuses no wrong answer. After single disk faults, any remedy is still a violation
+unless the operator is one that acts early. The restart does hide a defect: in about 1 of 1,000 `durability` seeds the error wrongly says that other hosts have later facts, and no test fails by that.
+
+**The audit skips stopped receivers** only while a rack is away. The audit after the heal reads their flows.
