@@ -39,6 +39,23 @@ TEST_F(FailoverTest, LostReplyOfACallThatWaitedInAStallIsRepeated) {
   EXPECT_EQ(GetLeadMetrics().losses_proven, 1);
 }
 
+TEST_F(FailoverTest, LostRequestToAHostThatWasVeryLateIsRepeated) {
+  Start({.host_count = 3});
+  for (int index = 0; index < 20; ++index) ExpectComplete(Launch({.timeout = 1s, .shards = {{1}}}));
+  cluster->GetHost(1).Pause();
+  for (int index = 0; index < 3; ++index) Launch({.timeout = 3s, .shards = {{1}}});
+  Observation& delayed = Launch({.timeout = 3s, .shards = {{1}}});
+  cluster->RunFor(1s);
+  cluster->GetHost(1).Resume();
+  ExpectComplete(delayed);
+  ASSERT_EQ(GetLeadMetrics().known_outliers, 1);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram&) { return false; });
+  Observation& seen = Launch({.timeout = 500ms, .shards = {{1}}});
+  cluster->RunFor(1ms);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram&) { return true; });
+  ExpectComplete(seen);
+}
+
 // The parameter is true if the node dies with the handler, as an embedded one does.
 class CrashingRequestTest : public GatherTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Embedded, CrashingRequestTest, testing::Bool());

@@ -32,7 +32,7 @@ Time LossRecovery::ComputeRetryTime(const Shard& shard, ResponseTimeouts timeout
                                  request_.deadline - (request_.deadline - shard.wait_time) / 3);
   const Time time = std::max(timeouts.GetDueTime(shard), end_time + timeouts.network);
   // The lookup is needed only for the few shards that are overdue.
-  return time > services_.now ? time : time + 2 * table_.GetHostDelay(shard);
+  return time > services_.now ? time : time + timer_.GetHostAllowance(shard);
 }
 
 bool LossRecovery::IsInTail() const {

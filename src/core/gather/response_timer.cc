@@ -55,6 +55,8 @@ ResponseTimeouts ResponseTimer::ComputeTimeouts(int deviation_count) const {
 ResponseTimeouts ResponseTimer::ComputeRetryTimeouts() const {
   const RttEstimator& rtt = ports_.GetTransmitter().GetRtt();
   ResponseTimeouts timeouts = ComputeTimeouts(kRecovery.retry_deviation_count);
+  timeouts.network =
+      std::min(timeouts.network, std::max(GetMaxAllowance(), rtt.GetRetransmissionTimeout()));
   // A low switch queue can hold a reply for long.
   if (IsBackground(demand_.GetServiceClass())) {
     timeouts.network = std::max(timeouts.network, 2 * rtt.GetRetransmissionTimeout());

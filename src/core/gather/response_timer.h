@@ -69,12 +69,20 @@ class ResponseTimer {
   [[nodiscard]] Duration GetMaxSilence() const {
     return std::max(request_.timeout / 4, delays_.GetOutlierDelay());
   }
+  // The further wait for the shard's host, if that is known to be late.
+  [[nodiscard]] Duration GetHostAllowance(const Shard& shard) const {
+    return std::min(2 * table_.GetHostDelay(shard), GetMaxAllowance());
+  }
   [[nodiscard]] bool HasStragglerDelay() const { return straggler_delay_ != Duration::max(); }
   [[nodiscard]] uint32_t GetAnnouncementCount() const { return announcement_count_; }
 
  private:
   [[nodiscard]] ResponseTimeouts ComputeTimeouts(int deviation_count) const;
   [[nodiscard]] bool HasOwnEstimate() const;
+  // However late earlier responses were, they postpone a retry or a failover by at most this.
+  [[nodiscard]] Duration GetMaxAllowance() const {
+    return std::max(4 * kGatherTuning.recovery.max_retry_interval, request_.timeout / 8);
+  }
   // Returns true if `straggler_delay_` has fallen.
   bool UpdateStragglerDelay(const Shard& shard);
 

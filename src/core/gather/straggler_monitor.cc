@@ -72,7 +72,7 @@ Time StragglerMonitor::ComputeSilenceTime(const Shard& shard, Duration ack_delay
   }
   if (due_time == kNever) return kNever;
   Time time = due_time + model_.delays.GetSilenceTimeout();
-  if (time <= services_.now) time += 2 * table_.GetHostDelay(shard);
+  if (time <= services_.now) time += timer_.GetHostAllowance(shard);
   if (table_.HasOtherReplica(shard) && AreOthersTimely())
     time = std::min(time, due_time + timer_.GetMaxSilence());
   return time;
