@@ -8,6 +8,16 @@ constexpr std::chrono::duration<double> kHandlerTimePerFlowCost = 100us;
 // An error after this share of the timeout is an expiry: a nested gather ends at 90% of it.
 constexpr double kLateErrorShare = 0.85;
 
+// Whether the lead's port granted most shards nothing before `time`. A call that has moved to
+// another replica was granted earlier.
+bool WereGrantsWithheld(const ShardTable& table, Time time) {
+  const size_t count = std::ranges::count_if(table.GetShards(), [&](const Shard& shard) {
+    return shard.state <= ShardState::kUngranted ||
+           (shard.host == shard.first_host && shard.grant_time > time);
+  });
+  return 2 * count > table.GetSize();
+}
+
 }  // namespace
 
 uint32_t CountRequiredReplies(const GatherRequest& request, uint32_t shard_count) {
@@ -85,6 +95,11 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
   if (cause) {
     if (has_failed) ports.GetShedder().RecordDemotedMiss(query, cause->host);
     return;
+  }
+  // A plan that overestimates its port's capacity has victims that it has not demoted.
+  if (has_failed && age >= request.timeout &&
+      WereGrantsWithheld(table, start_time + request.timeout / 2)) {
+    return ports.GetShedder().RecordDemotedMiss(query, services.options.host);
   }
   Peers& peers = ports.GetPeers();
   std::vector<HostDelay> delays;
