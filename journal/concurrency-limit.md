@@ -12,6 +12,9 @@ Unless stated, figures are from `overload_bench` on 8 CPUs of a busy VM: gathers
 2. **Goodput was highest with 20 to 35 running gathers,** which took 12 to 30 ms of their 100. With 80 it was a half, and near their deadlines the plans of a CPU finished almost none.
 3. **A starved lead did not know that it was saturated.** It slept between bursts and then waited 3 to 12 ms for its core, which `CpuMeter` did not count. So replies that lay in its socket filled the reply window, and each further reply needed two grants.
 4. **A gather that waits for its callback had stopped counting as running,** so `callback` had only a signal that was 30 to 100 ms old.
+5. **At the start of a surge, a starved lead's socket overflows, and that loss was taken for a policer.** The trial held the port at about 700 Mbit/s for a second. The loss of a socket that was half full now counts as local.
+6. **In about one run of five at twice the capacity, the shedding never started.** The lead's plan overestimated its CPU, demoted few gathers, and granted each just before its deadline. So 95% expired, and none was late.
+   A gather that expires after most of its shards had no grant for half of its timeout now counts as a victim of that plan. Runs of 1.5 s had 11, 81 and 18 before, and 39 to 137 (15 runs, median 85) after.
 
 ## The changes, in order
 
@@ -27,6 +30,10 @@ The first row also counted demoted misses from a share of 0 during shedding. The
 
 ## What failed
 
+- **Letting each late gather raise the standing delay in full, before any shedding.** One stall ends all of a busy lead's gathers late, which started the limit at half of the capacity: seed 9359 of the performance campaign (simulator) fell from 91.4 to 70.3.
+  Each now counts for a quarter (97.9). Dividing by the whole running count started too late, and `OverloadedThreadOfAJobIsShed` completed nothing.
+- **A mean over a quarter as many samples** made a false start cheaper (86.5 on that seed), but left as many demoted gathers as complete ones at the workers.
+- **Removing `max_error`, `demoted_time_window` and `baseline_rise_window` together** failed two tests of `SheddingTest`. They were not tried singly.
 - **The mean delay for every controller.** It adds a lag, and leads with few gathers have too much already: `every-cpu` had not recovered 1 s after the overload (55% to 71% on time). The mean now counts in proportion to the running count.
 - **A penalty of `log(count + 4)`.** One running gather then divided a lead's admissions by 2.4, which hid the overload from the shared controller. Over ten seeds, `LeadsWithFewGathersShareOneController` had 530 to 779 gathers, against 738 to 992 with `log(hypot(count, 4))`.
   In the simulator, `every-cpu` preferred the first form (105 and 90 against 89 and 61).
@@ -36,6 +43,11 @@ The first row also counted demoted misses from a share of 0 during shedding. The
   In the simulator, with 4 of 500 hosts 14 times slower, it had 45.8, 64.5 and 57.8 (seeds 61 to 63), against 51.7, 65.4 and 67.0: a slow lead that paces itself keeps time for other leads' calls.
 - **A larger reply window for a loop whose timers are late,** instead of a change to `CpuMeter`. A busy loop's timers are mostly on time, so it had 28 to 89.
 - **Letting the client's callback delay decay,** without the count: 30 and 74.
+
+## Slow hosts
+
+In the simulator, with 16 of 2,000 hosts 14 times slower and one replica, seeds 61 and 62 had 69.9 and 73.4 at commit fec9d4ca. Other changes took them to 63.2 and 67.8 before this one, which was not bisected. With this one, and with batching by peer, they have 60.1 and 63.0.
+Leaving out the wait for a core, or the higher proportional gain and the demoted misses, gave 63.9 to 65.4, and leaving out all of them 62.8 and 63.3. So this change costs up to 4 points there, which is close to the noise.
 
 ## What limits it
 

@@ -171,6 +171,7 @@ TEST_F(SheddingTest, GathersThatWaitForTheirCallbacksCountAsRunning) {
   load.rate = 2000;
   Run(1s, 3s);
   EXPECT_GT(load.complete_count, 0.97 * 3 * 200);
+  EXPECT_LT(load.offered_count - load.shed_count - load.complete_count, 0.1 * load.complete_count);
 }
 
 TEST_F(SheddingTest, WaitForAPlannedRestartShedsNothing) {
