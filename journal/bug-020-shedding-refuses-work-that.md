@@ -26,6 +26,7 @@ An attempt left that term out until the integral term had fallen by a given dept
 That would make the script hold, but loses more gathers than it saves, so it was not kept.
 
 With the [concurrency limit](concurrency-limit.md), one stall of a busy lead counts as one sample, and seed 9359 sheds too little to matter (97.9% on time, against 98.0%). But a false start now costs more: without that
-change the seed had 70% to 74%, since the limit then follows the mean delay, which the noise keeps above the target. Seed 21015 still has 36% on time (12% to 47% with small changes of the controller), against 41% without shedding.
+change the seed had 70% to 74%, since the limit then follows the mean delay, which the noise keeps above the target. Seed 21015 has 46% on time (12% to 47% with small changes of the controller), against 41% without shedding.
+Of seeds 9360 to 9379, shedding costs 9369 3.6 points and 9371 2.0, and the others under 1.
 
 **Tests**: `tests/reproductions/gather/shedding_refuses_feasible_gathers.py`, expected to fail.

@@ -2,8 +2,8 @@
 """K20: shedding refuses gathers that would be on time.
 
 The simulator runs two seeds of the performance campaign with and without shedding. In 9359, gathers
-come in bursts, at 53% of the capacity of CPUs that lose up to 47% of their time. In 21015, fewer than
-half of the gathers are on time even without shedding. The control runs a seed without a bottleneck.
+come in bursts, at 53% of the capacity of CPUs that lose up to 47% of their time. In 9369, 83% are on
+time without shedding. The control runs a seed without a bottleneck.
 """
 
 import json
@@ -29,7 +29,7 @@ def check_seed(arguments, seed):
 
 
 def check_promise(arguments):
-    seeds = [9362] if arguments.control else [9359, 21015]
+    seeds = [9362] if arguments.control else [9359, 9369]
     failures, descriptions = zip(*(check_seed(arguments, seed) for seed in seeds))
     return any(failures), ". ".join(descriptions)
 
