@@ -57,7 +57,7 @@ The weight by a gather's chance of success is deleted, and 13 other constants ar
 `heavy-tailed` -0.1, `varied-handlers` 0.0. Deleting the hedge budget's win share, and averaging the slowest response over 8 gathers, each failed a test and were undone.
 
 With 16 of 2,000 simulated hosts 14 times slower and one replica (seed 61), 69.9% were on time before the trials, 69.2% with them, and 64.1% after the changes of these three sections, with twice as many gathers shed.
-The cause is not found. It is not the constants, the late Pongs or the repeated entries. The new read time of a lead, and other commits of that period, remain. On 500 hosts three seeds show no loss.
+The cause is not found. Undoing the constants, the late Pongs, the repeated entries or a lead's new read time each changed under 1.2 points. The other commits of that period were not bisected. On 500 hosts three seeds show no loss.
 
 ## Result
 
