@@ -21,6 +21,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [When a lead asks a shard again](gather-retries.md)
 - [Budgets for retries, and evidence of a loss](recovery-budgets.md)
 - [The shared table of outliers](outlier-table.md)
+- [Trials of a faulty service](service-trials.md)
 - [Failovers that cannot multiply](failover-limits.md)
 - [The age of a grant, and one model of a peer's clock](grant-expiry.md)
 - [Relays, retries, hedges and expiring grants](gather-hedging.md)
@@ -29,8 +30,10 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [The embedded node](embedded-node.md)
 - [The CPU time of a gather's flow](gather-cpu.md)
 - [A shard runs a call to completion](run-to-completion.md)
+- [The lead's data path](lead-data-path.md)
 - [The busiest aggregator](busiest-aggregator.md)
 - [Gathers on separate machines](gathers-on-machines.md)
+- [Slow hosts on 250 machines](slow-hosts-on-machines.md)
 
 ## Scheduling and overload
 
@@ -40,6 +43,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Measuring a port's capacity](measured-capacity.md)
 - [One estimator of the fabric, from delay and loss](fabric-estimator.md)
 - [What admission may take for an overload](admission.md)
+- [A limit on a lead's running gathers](concurrency-limit.md)
 - [Measuring the base round trip](base-round-trip.md)
 - [Shedding by one controller, measured end to end](shedding.md)
 - [Shedding stored coflows in their spec](shedding-in-the-spec.md)
@@ -76,8 +80,11 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Manifests, statuses and releases at witnesses](witnessed-manifests.md)
 - [Changing the witnesses of an absent owner](witness-changes.md)
 - [Directories vote, and nothing waives a vote](directory-votes.md)
+- [Recorded registrars](registrars.md)
+- [Voters in distinct racks and zones](voter-placement.md)
 - [What `recover` does to coflows](recovered-coflows.md)
 - [Erasure needs evidence](erasure-evidence.md)
+- [Copies in two racks](copies-in-two-racks.md)
 - [A lease for reads](read-lease.md)
 - [Two synced copies](second-copies.md)
 - [A guaranteed share for repairs](repair-share.md)

@@ -13,20 +13,26 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - A repair [misses its target](repair-share.md#the-repair-time-on-real-daemons) by 3 s when queries take 70% of every port, and by 3 s at 1 Gbps on
   a machine where the daemon's event loop is the limit. With 70 runnable threads on 24 CPUs, a repair of 35 MB took 5 to 8 s.
 - A drain needs the receiver of each copy, so it waits for `host_loss_timeout` if one is down.
+- A flow within a rack is forwarded to its holder only once it is whole, so a shuffle within racks takes 56% longer at 1 Gbps. Admission does not count that second transfer.
+- An unshaped shuffle of 1 MB flows across racks was 10% slower in one comparison, against a limit of 5%; see [copies-in-two-racks.md](copies-in-two-racks.md).
+- `fleet/zone_outage` missed in one of five runs, at a load average of 200. The cause is unproven.
+- `doctor` checks nothing about zones, and passes the racks on a host without labels although other hosts have loaded some.
+- Rule 5 cannot keep the bytes in every undeclared rollback with a second disk fault, nor the copy of a failed, repeated `Send`; see [the limit](erasure-evidence.md#the-limit-of-the-evidence).
 
 ## Witnesses and the checker
 
-- **The campaign has not reached 30,000 standard seeds and 5,000 of each other mix on one commit;** see [the counts](../docs/promise-checks.md). Seed 304093 of `many-disks` reports
-  `P1/lost-data` at commit 3102ee38. Its log suggests a stale snapshot in the checker, which is unconfirmed.
-- Seed 910621 of the [check with an operator](operator-check.md) had an undiagnosed priority split of 366 ms, on an overloaded machine. Catch-ups took up to 13 s there.
-- A `Send` between two hosts that need `recover` ends with `outcome_unknown`, which names no remedy.
+- **The full campaign last ran at commit 6947e8a0,** before the placement by racks, the fixes of its own failures and the new data path; see [the counts](../docs/promise-checks.md#results).
+  The simulator excuses `data_loss` under a wrong `removed_host_ids` if no listed host has a copy.
+- **The [check with an operator](operator-check.md) passed only 15 of 24 runs,** at a load average of 80 to 130 and before the placement by racks. None had a wrong answer or erased a last copy. Repeat it on a quiet machine.
+  Three runs on loaded machines have had undiagnosed priority splits of 0.4 to 0.5 s.
+- A drain that starts as a tenth of the fleet fails ends within 10 s on only half of the hosts, and `init` is refused if 8,000 of 10,000 listed hosts have never run; see [voter-placement.md](voter-placement.md).
+- Clusters of up to eight unlabelled hosts, and the scenario tests, keep the id order of voters.
+- On a new directory that has caught up, `recover` can ask for a restart with a message that wrongly says that other hosts have later facts.
 - A refused directory of 0.3.0 has been raised to format 6 by then, so only `coflow orphans export` reads it.
 - Draining every host leaves all witness sets on the last two.
 - The cost of the [read lease](read-lease.md) has not been measured with late reads.
-- A host with a replaced disk waits for most of its 31 nearest listed hosts, even if its own quorum is up. That is [the price](directory-votes.md) of finding a recovered history.
 - Two lives of one host under 0.5.0 or earlier are ordered by their epochs, which followed the wall clock.
 - `recover`, and the discard of a table that no set names, visit the whole table in one iteration of the event loop.
-- `src/core/replication` has grown from 4,300 lines to 4,750, of which 500 are `init` and `recover`.
 - The simulated operator never lifts a quarantine, and no campaign has a single host.
 - The [directory id](directory-id.md) is untested on NFS, ZFS, F2FS and FUSE.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
@@ -36,24 +42,13 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 
-## Checks that are weaker than they should be
-
-An independent, model-run review of the tests found these.
-
-- The audit counts a busy loop as a stall.
-- **`check_history.py` excuses too much after a `recover`.** `S9` allows a read without a status even of a flow that was released after the recovery. `data_loss` passes after a `recover` with no disk lost,
-  and after disk losses on unrelated hosts. Any host that lost a disk can count as a flow's holder, and a flow that exists only as an orphan fails no run. Tighten these, and repeat the check with an operator.
-- `HolderThatIsHeardFirstKeepsItsCopy` filters for 30 s, where 0.6.0 had 5 s and 60 s. `UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery` accepts any error of its `Send`.
-- `CliRemedyTest::StoreFlow` waits for `lagging_witnesses`, which does not show that the deferred witness has every fact.
-
 ## Leads that are not reproduced
 
 These come from reading the code, and have no test yet.
 
-- `recover` merges all replicas of history 0, even one from an earlier life under 0.5.0, whose watermark can then drop manifests. The flows' bytes become orphans.
-- A power loss inside the first sync of `recover` resets the host's own watermark. A second `recover --assume-current` could then adopt an erased fact from a stale replica.
-- A receiver knows only the recorded holder of a lost flow. If its cluster file omits a host that has a mirror, `Read` can fail with `data_loss` and succeed later.
-- For a day after `recover`, a bulk coflow from just after it can be quarantined needlessly if its receiver restarts.
+- A restored receiver whose id was in `removed_host_ids` for `copy_retention` erases its own flows if the backup is of its last epoch. Its holders keep orphans.
+- A lead looks for an absent receiver's deputy among only 14 candidates.
+- Pruned orphans of a silent receiver that is not removed can return from a partner.
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 700 simulated schedules.
 - `prune` once did not free the holding of a removed lead. It did in 240 simulated combinations; see [erasure-evidence.md](erasure-evidence.md).
 
@@ -64,12 +59,16 @@ These come from reading the code, and have no test yet.
 
 ## Workers and replicas
 
-- **With 20 or 8 starved hosts among 400, `compare_probes.py` misses its targets** of 99.7% and 99.5%; see [admission.md](admission.md#real-processes). So does the simulator's fleet with one replica: 70% against 75%. Starved leads cause most of the misses.
-  A flow there takes 10% to 30% more CPU time than in 0.6.0, which is undiagnosed.
-- On 198 processes, a rack that is paused for 3 s left 97.7% on time in one run. In the simulator, a zone's fault that moves every 333 ms leaves 98% to 99%.
-- Hosts have no rack labels, so three leads of one rack can share an outlier. A bad relay is avoided for all hosts. Nested tiers have a budget at each lead and a flag, but no shared counter.
-- With one lead at 5 gathers a second, a hung zone with free workers costs 30% more handler runs, against under 10% in 0.6.0.
-- The tuning headers have lost about a quarter of their constants, but the new classes have about 30 local ones.
+- **On 2,000 hosts with one replica, 32% to 55% of the gathers are on time, against 67% to 76% over bare UDP.** Up to 39% are shed, although the slow hosts are not late from load; see [the runs](slow-hosts-on-machines.md#the-third-question).
+  With three replicas, two of three runs had 0.58 of bare UDP's misses, against a target of 0.5.
+- **The simulator's fleet with 16 slow hosts and one replica has fallen from 70% to between 60% and 63%,** against a target of 75%. The cause is not found.
+- With 20 or 8 starved hosts among 400, `compare_probes.py` last had 97.9% and 97.3%, against targets of 99.7% and 99.5%; see [admission.md](admission.md#real-processes). Starved leads caused most of the misses.
+  On 198 processes, a rack that was paused for 3 s left 97.7%. All three figures precede the trials, the silences and the cheaper data path.
+- In the simulator, a zone's fault that moves every 333 ms leaves 96% if its CPUs are 200 times slower. The shared list has no record for a whole zone.
+- The changes for slow hosts lowered seed 6083 of the performance campaign from 79% to 72%, and noisy `compute` with three replicas by 1.6 points.
+- A lost reply after a stall waits for two thirds of the timeout. With 2% loss the slowest gathers take 2.3 s of 3, against 0.8 s in 0.6.0.
+- If over half of the queries are bad when a replica starts to fail, a few valid ones fail too.
+- The tuning headers have 182 constants and the classes about 30 local ones, against a target of 187 in all.
 - On 56 VMs, one of three runs of `compute` at load 1 with 3 replicas had 57% on time, against a target of 87%. It is undiagnosed.
   In it and one other, 17% and 5% of the admitted gathers missed, and up to 34% in overloads of `uniform`.
 - The performance campaign [misses its target](../docs/performance.md#random-workloads): every alternative wins a few seeds by 3 points, and three of them win over 5% of the seeds by 0.5.
@@ -85,10 +84,12 @@ These come from reading the code, and have no test yet.
 
 ## Overload
 
-- **Six of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets,** and three are well below 0.6.0 (K1071). The stored rows have not been measured since 0.5.0.
+- **Three of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets:** `receiver-cpu`, `shared-cpu` and `every-cpu`. A shed gather costs a starved daemon 10 µs,
+  so ten times the capacity needs shedding in the client. The stored rows have not been measured since 0.5.0.
+- An expiry after withheld grants counts as a plan's victim, and so can start shedding, which narrows the rule that a planned wait is no sign of congestion. That change and the one for a full socket have no tests.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
-  Gathers in `every-cpu` suffer from the same lag. The other misses of `receiver-cpu`, `sender-cpu` and `callback` are undiagnosed.
+  Gathers in `every-cpu` suffer from the same lag.
 - In `shared-cpu` the workers' plans reject 8% of the calls although the daemon's CPU is the limit, and a tenth of the calls run in vain.
 - Several percent of the admitted stored coflows miss at a CPU or a disk. They are probably those that are admitted at the start of a surge.
 - Stored coflows at an overloaded `path` are not shed at twice its capacity, and keep less of it than at 5 times. `disk` loses the first 300 ms of a surge.
@@ -100,15 +101,14 @@ These come from reading the code, and have no test yet.
 - The controller's constants were chosen partly on `SheddingTest` and `CapacityTest`, so those tests are no independent evidence for it.
 - In the simulator, gathers keep 62% of a sender's CPU at twice its capacity, and 30% of the admitted miss when every CPU is overloaded. Both are undiagnosed.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
-- **On 250 VMs, 2,000 hosts have 93.8% on time with 3 replicas and 22% with one,** against the probe's 97% and 92%. With one replica a quarter of the
-  gathers are shed at the normal rate, and with `search` 41% of the stored coflows. Whether that shedding does harm has not been measured.
+- With `search` on 250 VMs, 41% of the stored coflows were shed at the normal rate.
 - **On 56 machines, 5 and 10 times the rate gave 780 to 1,000 and 570 gathers a second,** against 1,310 at twice the rate. [Earlier builds](gathers-on-machines.md#release-050)
   met both targets on other VMs. Restarts and power loss at scale are not measured.
 
 ## Ports and bulk
 
-- **Since `BurstLimit` was deleted, a saturated gather aggregator over loopback has 73% to 86% on time, against 91% in 0.6.0.** Behind a real 128 KiB buffer it gains 30 points in the simulator; see [the figures](fabric-estimator.md#the-three-deleted-loops).
-- With 10% random loss, `fanin` is 3.5 points below 0.6.0. Under heavy contention for CPUs, goodput behind a policer falls from about 70% to between 41% and 58%, which is undiagnosed.
+- A trial of `LossLimit` right after a partition can set a port's rate to 0.1 Mbps for about 1.5 s.
+- With 10% random loss, `fanin` is 3 points below 0.6.0. Under heavy contention for CPUs, goodput behind a policer falls from about 70% to between 41% and 58%, which is undiagnosed.
 - A policer on what a host sends is not measured. A pair of hosts uses one source port at a time, so a cloud's cap on one flow stays, and it does not leave paths that have failed in both directions before its first contact.
 - On seed 1, crossed has 87.9% on time, or 89.0% with `recomputable`, against a target of 91. Free control datagrams would not reach it, and
   no policy that was tried beats the fluid model's; see [the gap](trace-gap.md#what-limits-crossed).
@@ -128,6 +128,19 @@ These come from reading the code, and have no test yet.
 - In campaign seed 5201, 3.6% of the admitted gathers missed at an ingress port, in bursts of large single replies. It is undiagnosed.
 - The `incast` workload sends 0.08 probes a flow, twice as many as 0.4.0.
 - One bulk flow on an idle cluster has not been compared with 0.3.0 again.
+
+## The data path
+
+- **A flow costs 2.1 times the CPU time of bare UDP,** against a target of 1.4, and `compare_probes.py --rate 1000` has 96% on time. The profile is flat; see [run-to-completion.md](run-to-completion.md).
+  A call still takes two iterations, three allocations and five system calls.
+- **One aggregator at 704 gathers a second has a p99 of 112 ms on 1.4 cores,** against targets of 30 ms and 1.2. An idle port still samples and paces; see [lead-data-path.md](lead-data-path.md).
+- **The capacity is 5% to 42% of the TLS program's, and no higher than in 0.6.0.** Batches hardly form, because the shedder acts first and a lead seldom has two gathers in one iteration; see [event-loop-cost.md](event-loop-cost.md).
+  With 200 shards of 20 KB it was 74 gathers a second, against 111 in 0.6.0, which is undiagnosed.
+- In a closed loop with replies of 20 KB, 6.5% are lost and retried. The receive thread starts even on one CPU, and takes over 40% of it.
+- A node has one event loop. A partition by peer fits the code, since keys, counters, replay windows and batches are all by peer, and the envelope has the host id in clear text for `SO_REUSEPORT`.
+  It must start only under load, because more threads make a cold shard dearer.
+- The exchange between a job and `coflowd`, the gRPC bridge and small stored flows are as costly as in 0.6.0.
+- `compare_capacity.py` understates gRPC about five times, perhaps for lack of tcmalloc.
 
 ## Gather transport
 
@@ -153,8 +166,6 @@ These come from reading the code, and have no test yet.
   notices each. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
 - At 1e3626a on a contended host, the two-tier search's CPU time and p50 were 17% to 34% above 0.4.0's, against a target of 10%, and one run had a p50 of 45 ms.
   [An earlier commit](baseline.md#release-050) met the target on a quiet host.
-- **In the same series the busiest aggregator had 49% to 65% on time,** and `query_load.py` on 400 daemons 49% to 98%. This is undiagnosed. 0.4.0 once had
-  96% to 100% for the aggregator, but in three alternating runs with seed 11 on a quiet VM it had 34% to 63%, and a development build of 63d1eb5 had 45% to 55%.
 - Embedded nodes carried 1.95 times gRPC's flows of 1 KB per CPU-second, against a target of 2, which 0.4.0 met.
 - Gathers wait for a restarting daemon only as long as their timeout. A daemon that recovers a large log takes longer.
 - Unfinished calls may fill all of `memory_quota_bytes`, and the process then has about 40 MiB more.
@@ -188,5 +199,5 @@ These come from reading the code, and have no test yet.
 - Parts of the performance pages are still figures of 0.4.0.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
 - The comparisons with kernel TCP on kernel-shaped links and with bare UDP on one machine were not repeated for 0.5.0.
-- `.ci/run` takes 18 minutes on 32 cores, against an aim of 15.
+- `.ci/run` takes about 30 minutes on 32 cores without a compiler cache, against an aim of 15.
 - `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.

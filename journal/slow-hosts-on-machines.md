@@ -55,3 +55,12 @@ A zone's slow handlers that move every 333 ms left 98.6, 99.8 and 99.9 with seed
 ## The third question
 
 Does the combination that was kept, with the cheaper data path and the new admission, reach half of bare UDP's misses with three replicas, and come within 5 points with one?
+
+These are runs of 6 s at commit 2195cb4b, in turn on one cluster, with seeds 11 to 13. The median VM lost 0.2 to 0.8 vCPUs, and the worst 2.4 to 3.
+The [performance page](../docs/performance-machines.md#2000-hosts-on-250-machines) has the shares on time.
+
+**Three replicas: nearly.** The misses were 0.58, 0.23 and 0.58 of bare UDP's, and 0.45 over all three runs. The good run had half of the stolen time of the bare run before it, so it flatters us.
+At most 0.4% were shed. Of the gathers with timeouts from 100 ms, 97% to 99% were on time, and of those under 30 ms only 14% to 44%. A flow took 136 to 151 µs of CPU time, against about 200 in the first run and 67 over bare UDP.
+
+**One replica: no.** The runs were 35, 21 and 38 points below bare UDP, and shed 39%, 7% and 21%. So shedding is the largest loss, but not the only one: the second run lost 14 points more than it shed.
+In it 7.6% of the requests were retries, of which under a tenth proved a loss. The next step is to shed only where that lowers the lateness, and then to find what delays the rest.
