@@ -763,7 +763,7 @@ void LedCoflow::HandleDrain() {
 // Until that is ruled out, the followers report an unknown outcome, as for any silent lead.
 void LedCoflow::AnnounceUncommittedMiss() {
   const Time now = GetServices().now;
-  lead_.barrier_.WaitUntilConfirmed(now, [&lead = lead_, key = key_](Result<> confirmed) {
+  lead_.barrier_.WaitUntilConfirmed(now, [&lead = lead_, key = key_](const Result<>& confirmed) {
     LedCoflow* coflow = lead.FindCoflow(key);
     if (coflow == nullptr || coflow->state_ != LeadState::kCommitting) return;
     if (confirmed) return coflow->AnnounceOutcome(coflow->decided_);
