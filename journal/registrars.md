@@ -46,4 +46,4 @@ One of those seeds had another cause: a deputy resigned because a registrar that
 - Hosts that return from `removed_host_ids` with their directories, beyond the margin, or that kept running behind a partition, still undo a release ([K1003](bug-1003-superseded-history-undoes-release.md)).
 - A `recover` on a new directory can know only an outdated list, if the owner had replaced most of it and only those former registrars respond. It must also reach half of its first 13 candidates, which makes that unlikely but proves nothing.
   A wrong answer then needs a second loss of that disk while all of them are silent again. Nine real daemons show it ([K1230](bug-1230-outdated-registrars-undo-release.md)).
-- A `recover` that finds a joint set or two histories needs responses from half of each list, but waits for the syncs of only one ([K1231](bug-1231-unsynced-registrars-undo-release.md)).
+- A recovered set has room for two lists, so `recover` refuses if the histories and joint sets that it finds have more ([K1231](bug-1231-unsynced-registrars-undo-release.md)).

@@ -93,6 +93,53 @@ TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryLoseTheirDisks) {
   ExpectNoDelivery(coflow, {1, 2, 3, 4}, "host 5 has another data directory");
 }
 
+// K1231. The parameter is whether the registrars of the first history are the ones that are cut
+// off.
+class TwoHistoriesTest : public QuorumTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(PartitionedRegistrars, TwoHistoriesTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "First" : "Second"; });
+
+TEST_P(TwoHistoriesTest, RecoveryWaitsForTheRegistrarsOfBoth) {
+  const std::vector<HostId> first_hosts{1, 2, 3};
+  const std::vector<HostId> second_hosts{4, 5, 6};
+  StartCluster(7, second_hosts);
+  sender = 1;
+  cluster->RunFor(30s);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  LoseHost(0);
+  for (const HostId host : first_hosts) GetHost(host).Kill();
+  cluster->SetMembers(first_hosts, false);
+  AddHosts(second_hosts);
+  StartHosts({0});
+  cluster->RunFor(3s);
+  sender = 4;
+  StoreCoflow();
+  cluster->RunFor(3s);
+  AddHosts(first_hosts);
+  cluster->RunFor(5s);
+  Restart(0);
+  cluster->RunFor(3s);
+  ASSERT_EQ(GetHistoryState(), HistoryState::kConflicting);
+
+  std::optional<Result<RecoverySummary>> summary;
+  GetHost(0).GetNode().RecoverHistory(
+      GetHost(0).GetLocalTime(), /*assume_current=*/true,
+      [&](const Result<RecoverySummary>& result) { summary = result; });
+  GetHost(0).Wake();
+  cluster->RunFor(100ms);
+  cluster->GetFabric().Partition(GetParam() ? first_hosts : second_hosts);
+  ASSERT_TRUE(cluster->RunUntil([&] { return summary.has_value(); }, 100s));
+  EXPECT_FALSE(summary.value_or(RecoverySummary{}));
+  Restart(0);
+  EXPECT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
+  const Result<RecoverySummary> repeated = RecoverHistory(0);
+  EXPECT_THAT(repeated ? "" : repeated.error().message, HasSubstr("removed_host_ids"));
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(10s);
+  EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
+}
+
 // Entries for jobs with embedded nodes, which do not run.
 TEST_F(QuorumTest, ListedHostsThatHaveNeverRunDelayNoDiskReplacement) {
   for (const HostId running_count : {2, 3, 8}) {

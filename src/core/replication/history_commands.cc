@@ -10,14 +10,32 @@ constexpr std::string_view kRemovalRemedy =
     "move those that are lost for good to removed_host_ids, and then erase their data directories "
     "before they ever start again";
 
-// Of each side of each set from which a new directory could otherwise go on.
-std::vector<Registrars> ListRegistrarLists(const WitnessSearch& search) {
+// The first recovered set records one list in each of its sides.
+constexpr size_t kMaxRegistrarListCount = 2;
+
+// Of each side of each set from which a new directory could otherwise go on. No two lists have the
+// same hosts. If there are too many, it omits those for which removed_host_ids has a quorum.
+std::vector<Registrars> ListRegistrarLists(const WitnessSearch& search,
+                                           const Membership& membership) {
   std::vector<Registrars> lists;
+  const auto add_list = [&](const Registrars& registrars) {
+    const auto has_same_hosts = [&](const Registrars& other) {
+      return std::ranges::is_permutation(registrars, other, {}, &Registrar::host, &Registrar::host);
+    };
+    if (!registrars.empty() && std::ranges::none_of(lists, has_same_hosts))
+      lists.push_back(registrars);
+  };
   for (const auto& [history, set] : search.GetSets()) {
     if (search.IsSuperseded(history)) continue;
-    lists.push_back(set.current.registrars);
-    if (set.next) lists.push_back(set.next->registrars);
+    add_list(set.current.registrars);
+    if (set.next) add_list(set.next->registrars);
   }
+  if (lists.size() <= kMaxRegistrarListCount) return lists;
+  std::erase_if(lists, [&](const Registrars& registrars) {
+    return ListRegistrarsMissingForRecovery(registrars, membership,
+                                            [](const Registrar&) { return false; })
+        .empty();
+  });
   return lists;
 }
 
@@ -186,7 +204,17 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
   }
   if (search.ChooseFirstVoters().witnesses.empty() && !services_.options.allow_single_copy)
     return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));
-  for (const Registrars& registrars : ListRegistrarLists(search)) {
+  const std::vector<Registrars> lists = ListRegistrarLists(search, membership);
+  if (lists.size() > kMaxRegistrarListCount) {
+    std::vector<HostId> hosts;
+    for (const Registrar& registrar : lists.back()) hosts.push_back(registrar.host);
+    return MakeError(ErrorCode::kUnavailable,
+                     "the histories of host {} have {} lists of registrars, and a recovery can "
+                     "record {}; drain half of hosts {}, move them to removed_host_ids, and erase "
+                     "their data directories before they ever start again",
+                     host, lists.size(), kMaxRegistrarListCount, fmt::join(hosts, ", "));
+  }
+  for (const Registrars& registrars : lists) {
     const std::vector<HostId> hosts = ListRegistrarsMissingForRecovery(
         registrars, membership,
         [&](const Registrar& registrar) { return search.HasStore(registrar.host); });
@@ -268,8 +296,9 @@ void HistoryCommands::StartHistory(const WitnessSearch& search) {
   if (group_.GetWitnessSet().Exists()) add_id(group_.GetWitnessSet().GetHistory());
   for (const auto& [id, set] : search.GetSets()) add_id(id);
   for (const auto& [id, set] : search.GetSets()) std::ranges::for_each(set.superseded.ids, add_id);
-  const std::vector<Registrars> lists = ListRegistrarLists(search);
-  group_.StartRecoveredHistory({std::move(ids)}, lists.empty() ? Registrars{} : lists.back());
+  std::vector<Registrars> lists = ListRegistrarLists(search, *services_.options.membership);
+  lists.resize(kMaxRegistrarListCount);
+  group_.StartRecoveredHistory({std::move(ids)}, std::move(lists[0]), std::move(lists[1]));
   delegate_.HandleRecoveredHistory();
   step_ = Step::kCatchingUp;
   step_time_ = services_.now;

@@ -128,10 +128,15 @@ void WitnessGroup::Suspend() {
 }
 
 // The registrars discard their replicas when they store the set, so the table must be durable.
-void WitnessGroup::StartRecoveredHistory(SupersededHistories superseded, Registrars registrars) {
+void WitnessGroup::StartRecoveredHistory(SupersededHistories superseded, Registrars registrars,
+                                         Registrars other_registrars) {
   Suspend();
-  CreateHistory({.current = {.directories = {{coordination_.owner, table_.GetDirectoryId()}},
-                             .registrars = std::move(registrars)},
+  const std::vector<HostDirectory> directories{{coordination_.owner, table_.GetDirectoryId()}};
+  std::optional<Voters> next;
+  if (!other_registrars.empty())
+    next = Voters{.directories = directories, .registrars = std::move(other_registrars)};
+  CreateHistory({.current = {.directories = directories, .registrars = std::move(registrars)},
+                 .next = std::move(next),
                  .erased_version = kVersionBeforeFirstFact,
                  .superseded = std::move(superseded)});
   table_.ReplaceHistory(GetWitnessSet());
@@ -182,6 +187,11 @@ void WitnessGroup::FinishElection() {
                            !coordination_.log.GetStore().GetWriteError();
   if (awaits_sync || !HasBallotQuorum()) return;
   SetState(state_, CoordinatorState::kElected);
+  // Its second side has only recorded registrars for this election, and is no change to finish.
+  if (IsFirstRecoveredSet(GetWitnessSet())) {
+    coordination_.witnesses.next.reset();
+    target_ = GetWitnessSet().current;
+  }
   epoch_ = GetBallot().epoch;
   has_coordinated_ = IsOwnerNamed();
   if (!own_epochs_.empty()) own_epochs_.insert(epoch_);

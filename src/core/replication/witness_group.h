@@ -94,8 +94,9 @@ class WitnessGroup {
   // The owner stops coordinating, until StartRecoveredHistory.
   void Suspend();
   // The table has the facts that the new history inherits. From now on GetEpoch is of that history.
-  // A recovery quorum of `registrars` must store its first set.
-  void StartRecoveredHistory(SupersededHistories superseded, Registrars registrars);
+  // A recovery quorum of `registrars`, and one of `other_registrars`, must store its first set.
+  void StartRecoveredHistory(SupersededHistories superseded, Registrars registrars,
+                             Registrars other_registrars);
 
   [[nodiscard]] CoordinatorState GetState() const { return state_; }
   // The voters and the hosts that may replace them, in their CandidateOrder. Witnesses have

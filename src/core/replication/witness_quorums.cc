@@ -175,10 +175,13 @@ bool WitnessGroup::HasBallotQuorum() const {
     const WitnessLink* link = FindLink(registrar.host);
     return link != nullptr && link->HasStoredSet();
   };
+  const auto has_registrar_quorum = [&](const Voters& voters) {
+    return ListRegistrarsMissingForRecovery(voters.registrars, *services_.options.membership,
+                                            has_stored_set)
+        .empty();
+  };
   if (IsFirstRecoveredSet(GetWitnessSet()) &&
-      !ListRegistrarsMissingForRecovery(GetWitnessSet().current.registrars,
-                                        *services_.options.membership, has_stored_set)
-           .empty()) {
+      !HoldsForBothSides(GetWitnessSet(), has_registrar_quorum)) {
     return false;
   }
   return HasElectionQuorum([&](const Voters& voters, HostId host) {
