@@ -1,6 +1,6 @@
 # K1232: After `recover`, a replaced daemon that has kept running returns a flow that its replacement has released
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** reading the fix of [K1010](bug-1010-replaced-daemon-returns-released-flow.md), and reproduced on real daemons by a model-run review.
@@ -8,9 +8,10 @@ Severity: wrong answer
 **Symptom.** Of five hosts, host 0 is paused and its spare is down. A daemon on an empty disk replaces host 0, and a job releases a flow there. That daemon and the three witnesses are then lost, and the first daemon resumes.
 Its `Read` fails correctly, and names `coflow recover`. After that command, without `--assume-current`, `Read` delivers the released flow.
 
-**Cause.** `recover` takes the table of a daemon that has caught up for current, and quarantines nothing, unless a responding host knows of a replacement (`HistoryCommands::IsTableCurrent`).
+**Cause.** `recover` took the table of a daemon that had caught up for current, and quarantined nothing, unless a responding host knew of a replacement (`HistoryCommands::IsTableCurrent`).
 Without a quorum, the absence of such a host is no evidence.
 
-**Avoidance.** If another daemon may have run with the host's id, restart the first one with an empty directory before `recover`.
+**Fix.** Such a daemon refuses `recover`, unless its set has no witness and so elects no other daemon. The error names both remedies: `--assume-current` if no other daemon has run, or a restart, after which `recover` quarantines the flows.
+A quarantine without a restart was not built: the daemon would also have to end its running coflows and reload its holdings, which a restart already does.
 
-**Tests.** Script: `operations/recovered_replaced_daemon_returns_released_flow`, expected to fail.
+**Tests.** `DuplicateDaemonTest.ReplacedDaemonWithoutAQuorumRecoversOnlyWithAQuarantine`. Script: `operations/recovered_replaced_daemon_returns_released_flow`.

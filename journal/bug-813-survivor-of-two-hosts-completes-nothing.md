@@ -10,6 +10,6 @@ Severity: other
 **Cause.** Silence no longer lowers a quorum.
 
 **Why it is not fixed.** The survivor could commit only to its own disk. In 0.5.0, the loss of that disk then lost manifests and undid
-releases. An error is the lesser fault. With a new second host or `allow_single_copy`, `coflow recover` ends it, and on a running survivor quarantines nothing.
+releases. An error is the lesser fault. With a new second host or `allow_single_copy`, `coflow recover` ends it. On a running survivor it needs `--assume-current`, and quarantines nothing.
 
 **Tests.** `DirectoryVoteTest.RunningHostRecoversWithoutAQuarantine` shows the remedy. `store/survivor_of_two_hosts_completes_nothing` is expected to fail.

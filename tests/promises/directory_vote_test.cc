@@ -188,7 +188,7 @@ TEST_F(DirectoryVoteTest, RunningHostRecoversWithoutAQuarantine) {
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, testing::HasSubstr("allow_single_copy"));
   AddHosts({2});
-  const Result<RecoverySummary> summary = RecoverHistory(0);
+  const Result<RecoverySummary> summary = RecoverHistory(0, /*assume_current=*/true);
   ASSERT_TRUE(summary);
   EXPECT_TRUE(summary->is_new_history && !summary->is_quarantined);
   EXPECT_EQ(GetError(running.sends[0]), std::nullopt);
@@ -280,7 +280,7 @@ TEST_F(DirectoryVoteTest, HostThatHasResumedASupersededHistoryUndoesNoRelease) {
   cluster->GetFabric().Partition({1, 2, 3, 4});
   cluster->OmitMembersAt(0, {1, 2, 3, 4}, /*is_declared=*/true);
   cluster->RunFor(5s);
-  ASSERT_TRUE(RecoverHistory(0));
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   cluster->RunFor(1s);
   cluster->GetFabric().HealPartitions();
   cluster->GetFabric().Partition({5});

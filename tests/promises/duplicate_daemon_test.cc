@@ -169,6 +169,27 @@ TEST_F(DuplicateDaemonTest, ReplacedDaemonReturnsNoFlowThatItsReplacementHasRele
   }
 }
 
+// K1232.
+TEST_F(DuplicateDaemonTest, ReplacedDaemonWithoutAQuorumRecoversOnlyWithAQuarantine) {
+  StartCluster(5);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  GetHost(4).Kill();
+  GetHost(0).SwapMachine();
+  StartHosts({0});
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  for (const HostId host : {1, 2, 3}) LoseHost(host);
+  GetHost(0).SwapMachine();
+  StartHosts({4});
+  cluster->OmitMembersAt(0, {1, 2, 3}, /*is_declared=*/true);
+  ExpectUnavailableRead(coflow, "coflow recover");
+  const Result<RecoverySummary> refused = RecoverHistory(0);
+  EXPECT_THAT(refused ? "" : refused.error().message, testing::HasSubstr("restart it"));
+  Restart(0);
+  ASSERT_TRUE(RecoverHistory(0));
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+}
+
 // Host 0 has two machines, of which the first is cut off while the second replaces it.
 class IsolatedDaemonTest : public QuorumTest {
  protected:
@@ -251,7 +272,7 @@ TEST_F(IsolatedDaemonTest, ReadSucceedsAfterRecover) {
   cluster->RunFor(60s);
   ExpectUnavailable(GetHost(0).Submit(ReadRequest{coflow.spec}));
   cluster->SetMembers({1, 2, 3}, false);
-  ASSERT_TRUE(RecoverHistory(0));
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   EXPECT_TRUE(IsReadable(coflow));
 }
 
@@ -265,6 +286,7 @@ TEST_F(IsolatedDaemonTest, RecoverRefusesIfAVoterKnowsOfTheReplacement) {
   cluster->RunFor(20s);
   cluster->GetFabric().HealPartitions();
   EXPECT_FALSE(RecoverHistory(0));
+  EXPECT_FALSE(RecoverHistory(0, /*assume_current=*/true));
   EXPECT_EQ(GetReadError(coflow), ErrorCode::kUnavailable);
 }
 

@@ -282,7 +282,7 @@ TEST_F(LostCommitTest, ReturningOnlyWitnessUndoesNoRelease) {
   cluster->RunFor(3s);
   GetHost(1).Kill();
   cluster->SetMembers({1}, false);
-  ASSERT_TRUE(RecoverHistory(0));
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
   cluster->RunFor(120s);
   GetHost(0).Kill();

@@ -169,7 +169,7 @@ TEST_F(LostCopyTest, OnlyHostCountsNoCopyForARemovedReceiverAsUnrepaired) {
   cluster->RunFor(20s);
   EXPECT_EQ(CountUnrepairedFlows(kHolderHost), 1);
   cluster->SetMembers({kReceiverHost}, false);
-  ASSERT_TRUE(RecoverHistory(kHolderHost));
+  ASSERT_TRUE(RecoverHistory(kHolderHost, /*assume_current=*/true));
   cluster->RunFor(20s);
   EXPECT_EQ(CountUnrepairedFlows(kHolderHost), 0);
 }

@@ -62,6 +62,8 @@ class Operator:
         self.cluster.record_event(
             "remedy", host=host, exit_status=exit_status, output=output, **fields
         )
+        if state and "restart it" in output:
+            await self.run_remedy(host, "restart", state=state)
         return exit_status
 
     async def repair_cluster(self, timeout: float) -> dict[int, Any]:

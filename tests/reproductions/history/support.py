@@ -501,6 +501,8 @@ class Cluster:
             require(time.monotonic() < end_time, f"the hosts are {states} after recover: {outputs}")
             for host in [host for host, state in states.items() if state == "needs_recovery"]:
                 outputs[host] = await self.run_command("recover", *flags, host=host)
+                if "restart it" in outputs[host][1]:
+                    await self.restart_node(host)
             await asyncio.sleep(0.3)
 
     async def check_new_coflow(self, coflow_id, sender, receiver):

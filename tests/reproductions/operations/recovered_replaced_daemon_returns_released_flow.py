@@ -5,7 +5,7 @@ Host 0 is paused, and one spare is stopped. A daemon with the same id, another a
 disk replaces host 0, and a job releases the flow there. That daemon and the three witnesses are then
 lost for good. The spare starts, and the first daemon resumes. Its Read asks for `coflow recover`,
 which the operator runs without --assume-current. The Read must still fail.
---control omits the replacement, and the Read must then return the flow.
+--control omits the replacement and passes --assume-current, and the Read must then return the flow.
 """
 
 import json
@@ -56,7 +56,8 @@ def check_read(cluster, options) -> str | None:
         cluster.settings = f"removed_host_ids = {witnesses}"
         for host in (RECEIVER, spare):
             cluster.reload_host(host, (RECEIVER, spare))
-        recovery = cluster.run_command(RECEIVER, "recover")
+        flags = ["--assume-current"] if options.control else []
+        recovery = cluster.run_command(RECEIVER, "recover", *flags)
         print("recover:", recovery.stdout + recovery.stderr)
         error = cluster.check_flow(RECEIVER, spec, payload)
     finally:

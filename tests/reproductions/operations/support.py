@@ -186,6 +186,8 @@ class Cluster:
             for host in [host for host in hosts if states[host] == "needs_recovery"]:
                 result = self.run_command(host, "recover", *flags)
                 errors[host] = result.stderr
+                if "restart it" in result.stderr:
+                    self.restart_host(host)
                 recovered_hosts.extend([host] * (result.returncode == 0))
             return set(states.values()) == {"ready"}
 
