@@ -6,12 +6,13 @@ gives it a second on hosts 4 to 6. The operator corrects the file and runs `cofl
 3 respond to its search, and are then partitioned. If it succeeds, the job releases the flow. Host 0
 loses its disk again, and only hosts 1 to 3 respond. The Read must fail.
 
-The random ids of the histories decide for which list `recover` waits, so the script tries up to eight
+A `recover` that waits for only one list picks it by the histories' random ids, so the script tries eight
 clusters. --control omits the partition during `recover`.
 """
 
 import argparse
 import asyncio
+import time
 
 import support
 from recovery_support import (
@@ -46,25 +47,33 @@ async def create_two_histories(cluster: support.Cluster) -> support.StoredCoflow
     cluster.write_cluster_file()
     for host in reversed(cluster.hosts):
         await cluster.start_node(host)
-    await wait_for_startup(cluster, 0)
-    await cluster.restart_node(0)
-    await wait_for_startup(cluster, 0)
+    # Host 0 can be elected before it finds the second history. It then needs a restart.
+    end_time = time.monotonic() + 60
+    while await cluster.get_history_state(0) not in ("fenced", "conflicting"):
+        support.require(time.monotonic() < end_time, "host 0 has found no second history")
+        await asyncio.sleep(0.2)
+    if await cluster.get_history_state(0) == "fenced":
+        await cluster.restart_node(0)
+        await wait_for_startup(cluster, 0)
     state = await cluster.get_history_state(0)
     support.require(state == "conflicting", f"the history of host 0 is {state}")
     return coflow
 
 
 async def run_case(cluster: support.Cluster, is_control: bool) -> list[str] | None:
-    """Returns None if `recover` waits for FIRST_HOSTS."""
+    """Returns None if `recover` waits for FIRST_HOSTS, and the release then survives."""
     coflow = await create_two_histories(cluster)
     recovery = asyncio.create_task(cluster.run_command("recover", host=0))
     await asyncio.sleep(OUTCOME_TIMEOUT_SECONDS / 2)
     partition_hosts(cluster, [] if is_control else FIRST_HOSTS)
     exit_status, output = await recovery
     print(f"recover: {output}")
-    if exit_status != 0 and "has not caught up" in output and not is_control:
-        return None
-    support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
+    has_waited = exit_status != 0 and "has not caught up" in output and not is_control
+    if has_waited:
+        partition_hosts(cluster, [])
+        await cluster.recover_hosts(hosts=[0])
+    else:
+        support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
     release = await coflow.start_call(0, "release")
     support.require("error" not in release, f"release: {support.describe_result(release)}")
 
@@ -73,7 +82,8 @@ async def run_case(cluster: support.Cluster, is_control: bool) -> list[str] | No
     cluster.replace_disk(0)
     partition_hosts(cluster, [])
     await cluster.start_node(0)
-    return await check_released_flow(cluster, coflow, "second disk loss")
+    violations = await check_released_flow(cluster, coflow, "second disk loss")
+    return None if has_waited and not violations else violations
 
 
 async def run_scenario(cluster: support.Cluster, options: argparse.Namespace) -> list[str]:
