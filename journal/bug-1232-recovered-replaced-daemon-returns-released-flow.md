@@ -11,7 +11,8 @@ Its `Read` fails correctly, and names `coflow recover`. After that command, with
 **Cause.** `recover` took the table of a daemon that had caught up for current, and quarantined nothing, unless a responding host knew of a replacement (`HistoryCommands::IsTableCurrent`).
 Without a quorum, the absence of such a host is no evidence.
 
-**Fix.** Such a daemon refuses `recover`, unless its set has no witness and so elects no other daemon. The error names both remedies: `--assume-current` if no other daemon has run, or a restart, after which `recover` quarantines the flows.
+**Fix.** Such a daemon refuses `recover`, unless its set has no witness and so elects no other daemon. The error asks for a restart, after which `recover` quarantines the flows.
+`--assume-current` still works without a restart. The error does not suggest it, because it also ends the quarantine of an earlier recovery.
 A quarantine without a restart was not built: the daemon would also have to end its running coflows and reload its holdings, which a restart already does.
 
 **Tests.** `DuplicateDaemonTest.ReplacedDaemonWithoutAQuorumRecoversOnlyWithAQuarantine`. Script: `operations/recovered_replaced_daemon_returns_released_flow`.

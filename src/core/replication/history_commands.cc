@@ -227,9 +227,8 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
   // The silent voters may have elected another daemon. A set without witnesses elects no other.
   if (delegate_.HasMerged() && !assume_current_ && !group_.GetWitnesses().empty()) {
     return MakeError(ErrorCode::kUnavailable,
-                     "this daemon cannot rule out that another has run as host {0}; if none has "
-                     "since this one started, run `coflow recover --assume-current`; otherwise "
-                     "restart it, and then run `coflow recover` again",
+                     "this daemon cannot rule out that another has run as host {}; restart it, and "
+                     "then run `coflow recover` again",
                      host);
   }
   return {};

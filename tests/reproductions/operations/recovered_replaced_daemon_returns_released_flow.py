@@ -4,7 +4,7 @@
 Host 0 is paused, and one spare is stopped. A daemon with the same id, another address and an empty
 disk replaces host 0, and a job releases the flow there. That daemon and the three witnesses are then
 lost for good. The spare starts, and the first daemon resumes. Its Read asks for `coflow recover`,
-which the operator runs without --assume-current. The Read must still fail.
+which the operator runs without --assume-current. The flow must then be quarantined.
 --control omits the replacement and passes --assume-current, and the Read must then return the flow.
 """
 
@@ -12,7 +12,7 @@ import json
 import signal
 import time
 
-from support import require_condition, run_scenario
+from support import is_quarantined, require_condition, run_scenario
 
 HOSTS = range(5)
 RECEIVER = 0
@@ -59,13 +59,17 @@ def check_read(cluster, options) -> str | None:
         flags = ["--assume-current"] if options.control else []
         recovery = cluster.run_command(RECEIVER, "recover", *flags)
         print("recover:", recovery.stdout + recovery.stderr)
+        if recovery.returncode != 0:
+            require_condition("restart it" in recovery.stderr, "the refusal names no remedy")
+            cluster.restart_host(RECEIVER)
+            cluster.recover_hosts(hosts=[RECEIVER])
         error = cluster.check_flow(RECEIVER, spec, payload)
     finally:
         first_daemon.kill()
     print("Read:", error or "delivered")
     if options.control:
         return error
-    return None if error else "the replaced daemon returns the released flow"
+    return None if is_quarantined(error) else error or "the released flow is delivered"
 
 
 run_scenario(check_read, __doc__)
