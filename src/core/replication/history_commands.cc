@@ -207,6 +207,7 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
   const std::vector<Registrars> lists = ListRegistrarLists(search, membership);
   if (lists.size() > kMaxRegistrarListCount) {
     std::vector<HostId> hosts;
+    hosts.reserve(lists.back().size());
     for (const Registrar& registrar : lists.back()) hosts.push_back(registrar.host);
     return MakeError(ErrorCode::kUnavailable,
                      "the histories of host {} have {} lists of registrars, and a recovery can "

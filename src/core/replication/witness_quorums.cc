@@ -279,6 +279,7 @@ HistoryStatus WitnessGroup::DescribeUnconfirmedRegistrars(const WitnessSearch& s
   if (hosts.empty())
     return {HistoryState::kStarting, {}, fmt::format("host {} is starting", coordination_.owner)};
   std::vector<std::string> causes;
+  causes.reserve(hosts.size());
   for (const HostId host : hosts)
     causes.push_back(
         DescribeMissingHost(host, search.HasStore(host) ? Vote::kReplaced : Vote::kNo));
