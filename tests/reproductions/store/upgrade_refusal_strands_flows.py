@@ -24,6 +24,10 @@ def check_export(cluster, options) -> str | None:
     error = upgrades.check_flow(RECEIVER, spec, payload)
     if options.control:
         return error
+    # The restored sender is one of two registrars, so the receiver first asks for a recovery.
+    if "coflow recover" in (error or ""):
+        cluster.recover_hosts(hosts=[RECEIVER])
+        error = upgrades.check_flow(RECEIVER, spec, payload)
     if "orphans export" not in (error or ""):
         return f"the Read gives {error or 'the flow'}, and no refusal that names the remedy"
     output_directory = cluster.directory / "export"
