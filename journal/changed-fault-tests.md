@@ -112,3 +112,7 @@ Its own two changes, in the first table, have had no second review.
 unless the operator is one that acts early. The restart does hide a defect: in about 1 of 1,000 `durability` seeds the error wrongly says that other hosts have later facts, and no test fails by that.
 
 **The audit skips stopped receivers** only while a rack is away. The audit after the heal reads their flows.
+
+## Not reviewed
+
+The two cases of `ConvergenceTest` with an outage of 60 s run unchanged in `make test`, but no longer under the sanitizers, where they had not ended after four minutes. The [open problems](open-problems.md#witnesses-and-the-checker) have the slowdown.
