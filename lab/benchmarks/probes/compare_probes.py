@@ -16,7 +16,8 @@ from summarize_probe import print_summaries
 WARMUP_S = 3
 SLOW_HOSTS_PER_CPU = 4
 STEAL_PERIOD_S = 0.02
-# The arguments of fan_in_probe for each variant other than `coflow`.
+# The arguments of gather_probe and of fan_in_probe for each variant.
+COFLOW_VARIANTS = {"coflow": ["daemons=0"], "coflowd": ["daemons=1"]}
 BARE_VARIANTS = {
     "bare": ["outliers=0"],
     "bare-own-outliers": ["outliers=1"],
@@ -32,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
         "variants",
         nargs="*",
         default=["bare", "coflow"],
-        help=f"coflow, {', '.join(BARE_VARIANTS)}",
+        help=", ".join([*COFLOW_VARIANTS, *BARE_VARIANTS]),
     )
     parser.add_argument("--hosts", type=int, default=400, help="processes")
     parser.add_argument("--rate", type=float, default=400, help="gathers a second, of all hosts")
@@ -46,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="of the traffic and the slow hosts")
     parser.add_argument("--bin", type=Path, default=Path("build/bin"), help="directory of programs")
     options = parser.parse_args()
-    if unknown_variants := set(options.variants) - {"coflow", *BARE_VARIANTS}:
+    if unknown_variants := set(options.variants) - {*COFLOW_VARIANTS, *BARE_VARIANTS}:
         parser.error(f"unknown variants {sorted(unknown_variants)}")
     return options
 
@@ -82,14 +83,18 @@ def start_stealing(cpu: int, stolen_share: float, end_s: float) -> int:
     os._exit(0)
 
 
+def list_children(pid: int) -> list[int]:
+    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+
+
 def run_variant(
     variant: str, directory: Path, slow_cpus: list[int], options: argparse.Namespace
 ) -> Path:
-    handshake_s = options.hosts**2 / 80_000 if variant == "coflow" else 0
+    handshake_s = options.hosts**2 / 80_000 if variant in COFLOW_VARIANTS else 0
     start_s = time.time() + 3 + handshake_s
     command = (
-        [options.bin / "gather_probe", directory / "cluster.toml"]
-        if variant == "coflow"
+        [options.bin / "gather_probe", directory / "cluster.toml", *COFLOW_VARIANTS[variant]]
+        if variant in COFLOW_VARIANTS
         else [
             options.bin / "fan_in_probe",
             "127.0.0.1",
@@ -112,10 +117,11 @@ def run_variant(
         )
     # The hosts become slow one second before the counted period.
     time.sleep(start_s + WARMUP_S - 1 - time.time())
-    host_pids = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    host_pids = list_children(process.pid)
     for index, pid in enumerate(random.Random(options.seed).sample(host_pids, options.slow_hosts)):
-        for task in Path(f"/proc/{pid}/task").iterdir():
-            os.sched_setaffinity(int(task.name), {slow_cpus[index // SLOW_HOSTS_PER_CPU]})
+        for process_id in [pid, *list_children(pid)]:
+            for task in Path(f"/proc/{process_id}/task").iterdir():
+                os.sched_setaffinity(int(task.name), {slow_cpus[index // SLOW_HOSTS_PER_CPU]})
     end_s = start_s + WARMUP_S + options.duration_s + 0.5
     for pid in [start_stealing(cpu, options.stolen_share, end_s) for cpu in slow_cpus]:
         os.waitpid(pid, 0)
