@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import contextvars
 import itertools
 import logging
 import select
@@ -15,6 +16,10 @@ from coflow._values import Buffer, decode_metadata, encode_age
 from coflow._waiting import wait_for_reply
 
 _logger = logging.getLogger("coflow")
+# The service and the token of a running handler. The tasks that it creates inherit the value.
+_current_handler: contextvars.ContextVar[tuple[object, int] | None] = contextvars.ContextVar(
+    "coflow_handler", default=None
+)
 
 
 class Request:
@@ -203,7 +208,9 @@ class LoopService(Service):
         self._loop.add_reader(self._cancellations, self._cancel_tasks)
 
     def is_in_handler(self) -> bool:
-        return asyncio.current_task() in self._tasks.values()
+        """A task that a handler has created counts as that handler, until the handler returns."""
+        handler = _current_handler.get()
+        return handler is not None and handler[0] is self and handler[1] in self._tasks
 
     def start_drain(self, timeout: float) -> _native.Operation:
         is_first = self._drained is None
@@ -233,6 +240,7 @@ class LoopService(Service):
             self._remove_task(token)
             return
         request = self._requests[token] = Request(native_request)
+        _current_handler.set((self, token))
         try:
             result: Any = self._handler(request)
             self._handle_result(request, await result if hasattr(result, "__await__") else result)

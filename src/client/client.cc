@@ -4,7 +4,6 @@
 
 #include "base/admission_limits.h"
 #include "base/available_memory.h"
-#include "client/admin_client.h"
 #include "client/client_impl.h"
 #include "client/flow_source.h"
 #include "ipc/verified_mapping.h"
@@ -152,9 +151,7 @@ Result<std::vector<HostInfo>> Client::ListHosts() {
   if (impl_->connection->GetDispatcher().IsInherited()) return tl::unexpected(MakeForkError());
   if (impl_->local_node) return impl_->local_node->ListHosts();
   if (EventDispatcher::IsInCallback()) return MakeBlockingCallError();
-  auto admin = AdminClient::Connect(impl_->connection->GetSocketPath());
-  if (!admin) return tl::unexpected(admin.error());
-  const auto text = admin->Execute(AdminCommand::kListHosts);
+  const auto text = impl_->connection->ExecuteAdminQuery(AdminCommand::kListHosts);
   if (!text) return tl::unexpected(text.error());
   try {
     std::vector<HostInfo> hosts;

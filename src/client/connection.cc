@@ -5,6 +5,7 @@
 
 #include "base/available_memory.h"
 #include "base/background.h"
+#include "client/admin_client.h"
 #include "ipc/time_namespace.h"
 
 namespace coflow {
@@ -243,6 +244,18 @@ void DaemonConnection::SendAnswer(AnswerRequest answer, bool can_wait) {
     return Transmit(0, std::move(answer), nullptr, /*needs_notice=*/false, can_wait);
   local_node_->Enqueue(0, std::move(answer));
   can_wait ? local_node_->ScheduleFlush() : local_node_->Flush();
+}
+
+Result<std::string> DaemonConnection::ExecuteAdminQuery(AdminCommand command) const {
+  const Time deadline = Clock::now() + reconnect_timeout_;
+  for (;; std::this_thread::sleep_for(kMaxReconnectDelay)) {
+    auto result = AdminClient::Connect(GetSocketPath()).and_then([&](AdminClient admin) {
+      return admin.Execute(command);
+    });
+    if (result || result.error().code != ErrorCode::kUnavailable || is_close_requested_ ||
+        Clock::now() >= deadline)
+      return result;
+  }
 }
 
 void DaemonConnection::RunAt(Time time, std::function<void()> callback) {

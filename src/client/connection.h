@@ -52,6 +52,9 @@ class DaemonConnection final : public EventHandler,
   void SendAnswer(AnswerRequest answer, bool can_wait);
   // Blocks until the socket has taken every request, the connection is lost, or `deadline`.
   void WaitUntilWritten(Time deadline) const;
+  // Runs a `command` without side effects, on a connection of its own. It blocks, and retries for
+  // the reconnect timeout while the daemon is unreachable and the client is open.
+  [[nodiscard]] Result<std::string> ExecuteAdminQuery(AdminCommand command) const;
   void RunAt(Time time, std::function<void()> callback);
   // Calls `handler` with `error` on the loop's thread.
   void Reject(ReplyHandler handler, Error error);

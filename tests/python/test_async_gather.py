@@ -125,6 +125,18 @@ def test_stop_delivers_the_reply_of_a_running_task(run_with_clients, method):
         assert (await gather).status == Status.COMPLETE
 
 
+@pytest.mark.parametrize("wrap", [asyncio.gather, asyncio.ensure_future])
+def test_stop_in_a_child_task_does_not_wait_for_its_handler(run_with_clients, wrap):
+    @run_with_clients
+    async def _(lead, shard, other_shard):
+        async def stop_service(request):
+            await wrap(shard.stop_serving("test", timeout=5))
+            return b"stopped"
+
+        await shard.serve("test", stop_service)
+        assert (await lead.gather("test", [1], timeout=TIMEOUT)).status == Status.COMPLETE
+
+
 @pytest.mark.parametrize("concurrency, expected_count", [(0, 6), (3, 3)])
 def test_concurrency_limits_the_tasks(run_with_clients, concurrency, expected_count):
     @run_with_clients

@@ -1,6 +1,7 @@
 """Damaged files, memory limits, paused daemons, signals and fork, as a job meets them."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -168,6 +169,15 @@ def test_relative_socket_path_reconnects_after_chdir(cluster, cluster_directory,
         cluster.restart_host(0)
         assert client.find_coflows() == []
         assert len(client.list_hosts()) == 3
+
+
+def test_list_hosts_waits_for_a_restart(cluster, lead):
+    cluster.stop_host(0)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        hosts = executor.submit(lead.list_hosts)
+        assert not concurrent.futures.wait([hosts], timeout=0.2).done
+        cluster.start_host(0)
+        assert len(hosts.result()) == 3
 
 
 def test_handler_thread_survives_an_unprintable_exception(lead):
