@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "base/prefetch.h"
+#include "core/directory/directory.h"
 #include "core/gather/gather_layer.h"
 #include "core/retention/stored_coflows.h"
 #include "core/retention/storeless.h"
@@ -30,6 +31,7 @@ struct Node::Impl {
                 has_stored_input = true;
                 if (stored) stored->HandleIncarnation(peer, has_restarted);
               }),
+        directory(services, transmitter, peers),
         ports(services, transmitter, peers, policy),
         gathers(ports),
         store(store) {
@@ -147,6 +149,7 @@ struct Node::Impl {
   RttEstimator rtt;
   Transmitter transmitter;
   Peers peers;
+  Directory directory;
   Ports ports;
   GatherLayer gathers;
   const Store* store;

@@ -1,0 +1,44 @@
+// Which hosts serve each shard, according to the records of the directory.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "wire/host_record.h"
+
+namespace coflow {
+
+struct VersionEntry {
+  // By shard id. Each list is sorted, is not empty, and has each host once.
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<HostId, 8>> replicas;
+  uint64_t weight_sum = 0;
+  uint64_t registration_count = 0;
+  Time last_new_shard_time;  // When `replicas` last got a new key.
+};
+
+struct ServiceEntry {
+  std::map<std::string, VersionEntry, std::less<>> versions;  // None is empty.
+  std::map<HostId, uint32_t> registration_counts;             // By host.
+  bool is_called = false;  // This host has looked the service up for a gather.
+};
+
+class ShardIndex {
+ public:
+  // Takes time in proportion to the two lists.
+  void ReplaceRegistrations(Time now, HostId host, std::span<const ShardRegistration> old_list,
+                            std::span<const ShardRegistration> new_list);
+  ServiceEntry* FindService(uint32_t owner_uid, std::string_view service);
+
+ private:
+  struct KeyLess {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming): std::map requires it.
+    using Key = std::pair<uint32_t, std::string_view>;
+    bool operator()(Key left, Key right) const { return left < right; }
+  };
+
+  std::map<std::pair<uint32_t, std::string>, ServiceEntry, KeyLess> services_;
+};
+
+}  // namespace coflow
