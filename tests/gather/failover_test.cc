@@ -132,6 +132,33 @@ TEST_F(FailoverTest, CallsThatNeverRanFollowARollingRestart) {
       396);
 }
 
+// The first replica stalls before it stops, so the lead has already moved the calls that waited
+// there.
+TEST_F(FailoverTest, CallsThatLeftAStalledReplicaReturnAfterItsRestart) {
+  worker_count = 1;
+  Start({.host_count = 3, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+  HostId stalled_host = kUnknownHost;
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host == stalled_host ? 1h : 20ms};
+  };
+  Observation& seen = Launch({.timeout = 40s, .shards = std::vector<ReplicaList>(400, {1, 2})});
+  for (const HostId host : {1, 2}) {
+    cluster->RunFor(500ms);
+    stalled_host = host;
+    cluster->RunFor(2s);
+    stalled_host = kUnknownHost;
+    cluster->GetHost(host).StopClient();
+    cluster->GetHost(host).StartClient();
+    cluster->RunFor(5ms);
+    Serve(host);
+  }
+  EXPECT_GT(GetLeadMetrics().requests_moved, 100);
+  EXPECT_GE(
+      std::ranges::count_if(Finish(seen).results,
+                            [](const auto& entry) { return entry.second.result.has_value(); }),
+      396);
+}
+
 // The parameter is the number of tiers, of which each has three hosts.
 class NestedFailoverTest : public GatherTest, public testing::WithParamInterface<HostId> {};
 INSTANTIATE_TEST_SUITE_P(Tiers, NestedFailoverTest, testing::Values(2, 3, 4));

@@ -113,8 +113,13 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
   const ReplicaSet replica = table_.GetReplicaSet(shard, host);
   const ErrorCode code = frame.error_code;
   shard.failed_replicas |= replica;
-  if (frame.run == FailedRun::kCrashed) shard.crashed_replicas |= replica;
-  if (frame.run == FailedRun::kReturned) shard.crashed_replicas &= ~replica;
+  // The error states what the call did there, of which TryLeaveHost had only a suspicion. But a new
+  // incarnation does not know whether the call has killed the last one.
+  if (frame.run == FailedRun::kCrashed) {
+    shard.crashed_replicas |= replica;
+  } else if (frame.run == FailedRun::kReturned || !peers_.HasRecentlyRestarted(host)) {
+    shard.crashed_replicas &= ~replica;
+  }
   shard.nested_failover_count =
       std::min(shard.nested_failover_count + frame.nested_failover_count, kMaxFailoverCount);
   if (!IsReplicaSpecific(code)) return false;
