@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <latch>
+#include <map>
 #include <thread>
 
 #include "benchmarks/grpc_bridge/callers.h"
@@ -69,14 +70,23 @@ class Testbed {
                                                      : ReplicaPolicy::kLeastRequest);
   }
 
+  // By role. The callers are threads of this process.
+  [[nodiscard]] std::map<std::string, double> ReadCpuSeconds() const {
+    std::map<std::string, double> seconds;
+    for (const auto& [role, ids] : process_ids_) seconds[role] = GetCpuSeconds(ids);
+    return seconds;
+  }
+
  private:
   [[nodiscard]] std::string GetPath(uint32_t host, std::string_view extension) const {
     return directory_ / fmt::format("{}.{}", host, extension);
   }
 
-  void StartProcess(uint32_t host, std::vector<std::string> command) {
+  void StartProcess(uint32_t host, const std::string& role, std::vector<std::string> command) {
     command[0] = std::filesystem::read_symlink("/proc/self/exe").parent_path() / command[0];
     processes_.push_back(GetValueOrExit(spawner_.Spawn(command, GetPath(host, "log"), false)));
+    const bool is_shard = host < options_.workload.host_count;
+    process_ids_[(is_shard ? "shard_" : "aggregator_") + role].push_back(processes_.back().GetId());
   }
 
   void StartHost(uint32_t host) {
@@ -86,8 +96,9 @@ class Testbed {
     if (options_.is_embedded) {
       bridge.insert(bridge.end(), {cluster_flag, host_flag});
     } else {
-      StartProcess(host, {"coflowd", cluster_flag, host_flag, bridge[1],
-                          "--data-directory=" + GetPath(host, "data")});
+      StartProcess(host, "daemon",
+                   {"coflowd", cluster_flag, host_flag, bridge[1],
+                    "--data-directory=" + GetPath(host, "data")});
       for (const Time deadline = Clock::now() + 30s; !Client::Connect(GetPath(host, "sock"));) {
         if (Clock::now() > deadline) ExitWithError("no daemon; see " + GetPath(host, "log"));
         std::this_thread::sleep_for(10ms);
@@ -98,13 +109,14 @@ class Testbed {
     } else {
       // The TCP port with the number of the node's UDP port, on the cluster's loopback address.
       const std::string& address = server_addresses_.emplace_back(config_.hosts[host].address);
-      StartProcess(host, {"grpc_bridge_bench", "--serve=" + address,
-                          fmt::format("--interruptible={}", options_.is_interruptible)});
+      StartProcess(host, "server",
+                   {"grpc_bridge_bench", "--serve=" + address,
+                    fmt::format("--interruptible={}", options_.is_interruptible)});
       bridge.insert(bridge.end(), {"--service=search", "--backend=" + address,
                                    fmt::format("--concurrency={}", kWorkerCount)});
       if (options_.skips_cancellation) bridge.emplace_back("--no-cancel");
     }
-    StartProcess(host, bridge);
+    StartProcess(host, "bridge", bridge);
   }
 
   const BenchmarkOptions options_;
@@ -114,6 +126,7 @@ class Testbed {
   std::vector<std::string> server_addresses_;
   Spawner spawner_;
   std::vector<Process> processes_;
+  std::map<std::string, std::vector<pid_t>> process_ids_{{"caller", {getpid()}}};  // By role.
 };
 
 // Returns each query's latency from its scheduled start; Duration::max() if a reply is absent.
@@ -185,6 +198,22 @@ void PrintResult(uint64_t seed, const std::string& mode, const std::vector<Query
   std::fflush(stdout);
 }
 
+void PrintCpuTimes(const std::map<std::string, double>& initial_seconds,
+                   const std::map<std::string, double>& final_seconds,
+                   const std::vector<Query>& queries) {
+  size_t call_count = 0;
+  for (const Query& query : queries) call_count += query.calls.size();
+  double total_us = 0;
+  fmt::print("  CPU us/call:");
+  for (const auto& [role, seconds] : final_seconds) {
+    const double call_us = (seconds - initial_seconds.at(role)) * 1e6 / call_count;
+    total_us += call_us;
+    fmt::print(" {}={:.1f}", role, call_us);
+  }
+  fmt::print(" total={:.1f}\n", total_us);
+  std::fflush(stdout);
+}
+
 int RunBenchmark(int argc, char** argv) {
   BenchmarkOptions options;
   WorkloadOptions& workload = options.workload;
@@ -194,6 +223,12 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--hosts", workload.host_count, "Shard hosts")->check(CLI::Range(3, 1000));
   app.add_option("--aggregators", workload.aggregator_count)->check(CLI::Range(1, 1000));
   app.add_option("--utilization", workload.utilization)->check(CLI::Range(0.001, 10.0));
+  app.add_option("--rate", workload.rate,
+                 "Queries a second without work, in place of --utilization")
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--calls", workload.call_count, "Of each query, with --rate")
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--reply-bytes", workload.reply_bytes, "Of each call, with --rate");
   app.add_option("--duration-s", workload.duration_s)->check(CLI::Range(2.0, 3600.0));
   app.add_option("--seed", workload.seed, "The seed of the first run");
   app.add_option("--runs", options.run_count, "Each has the next seed, and runs every mode");
@@ -211,9 +246,11 @@ int RunBenchmark(int argc, char** argv) {
     const std::vector<Query> queries = GenerateQueries(workload);
     for (const std::string& mode : options.modes) {
       const Duration initial_cpu_time = ReadMeanCpuTime();
+      const auto initial_seconds = testbed.ReadCpuSeconds();
       const auto latencies = ReplayQueries(testbed, mode, queries, workload.aggregator_count);
       PrintResult(workload.seed, mode, queries, latencies,
                   (ReadMeanCpuTime() - initial_cpu_time) / (workload.duration_s * 1.0s));
+      PrintCpuTimes(initial_seconds, testbed.ReadCpuSeconds(), queries);
     }
   }
   return EXIT_SUCCESS;

@@ -42,6 +42,19 @@ Query SampleQuery(const WorkloadOptions& options, std::mt19937_64& random) {
   }
 }
 
+Query BuildQueryWithoutWork(const WorkloadOptions& options, std::mt19937_64& random) {
+  Query query{.timeout = std::chrono::milliseconds(200),
+              .aggregator = static_cast<uint32_t>(random() % options.aggregator_count)};
+  const uint32_t first_shard = random() % options.host_count;
+  for (uint32_t index = 0; index < options.call_count; ++index) {
+    ShardCall& call =
+        query.calls.emplace_back(ShardCall{(first_shard + index) % options.host_count});
+    call.request.set_reply_bytes(options.reply_bytes);
+    call.request.set_content_seed(random());
+  }
+  return query;
+}
+
 }  // namespace
 
 std::vector<Query> GenerateQueries(const WorkloadOptions& options) {
@@ -50,8 +63,11 @@ std::vector<Query> GenerateQueries(const WorkloadOptions& options) {
   const double total_work_us =
       options.utilization * options.host_count * kWorkerCount * duration_us;
   std::vector<Query> queries;
-  for (double work_us = 0; work_us < total_work_us;) {
-    Query& query = queries.emplace_back(SampleQuery(options, random));
+  const bool has_work = options.rate == 0;
+  for (double work_us = 0;
+       has_work ? work_us < total_work_us : queries.size() < options.rate * options.duration_s;) {
+    Query& query = queries.emplace_back(has_work ? SampleQuery(options, random)
+                                                 : BuildQueryWithoutWork(options, random));
     // Independent uniform starts are a Poisson process with a given count.
     query.start = microseconds(random() % std::lround(duration_us));
     for (const ShardCall& call : query.calls) work_us += call.request.work_us();

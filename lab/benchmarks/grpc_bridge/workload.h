@@ -15,6 +15,10 @@ struct WorkloadOptions {
   double utilization = 1.05;  // The offered work, as a share of all workers' time.
   double duration_s = 10;
   uint64_t seed = 1;
+  // If nonzero, this many queries start each second, and their handlers do no work.
+  double rate = 0;
+  uint32_t call_count = 100;   // Of each such query.
+  uint32_t reply_bytes = 100;  // Of each such call.
 };
 
 struct ShardCall {

@@ -1,4 +1,4 @@
-"""Times small and large gathers through C++, Python, asyncio and the CLI.
+"""Times small and large gathers through C++, C, Python, asyncio and the CLI.
 
     make build-tests
     PYTHONPATH=build/python /usr/bin/python3 lab/benchmarks/interfaces/gathers.py build
@@ -11,7 +11,9 @@ and every reply is compared outside the timing. The Python callers take each rep
 import argparse
 import asyncio
 import dataclasses
+import functools
 import itertools
+import os
 import pathlib
 import statistics
 import subprocess
@@ -19,7 +21,7 @@ import sys
 import time
 from collections.abc import Callable
 
-from testbed import SERVICE, Testbed, start_testbed
+from testbed import SERVICE, Command, Testbed, start_testbed
 
 import coflow
 
@@ -68,6 +70,21 @@ def measure_cpp(job: Job) -> list[float]:
     return list(map(float, subprocess.check_output(list(map(str, command))).split()))
 
 
+def build_c_command(testbed: Testbed) -> Command:
+    return [testbed.build_directory / "bin/c_gather_bench", testbed.reply_path]
+
+
+def build_python_command(script: str, testbed: Testbed) -> Command:
+    return [sys.executable, "-c", SHARD_PREAMBLE + script, testbed.reply_path]
+
+
+def measure_c(job: Job) -> list[float]:
+    command = [*build_c_command(job.testbed), TIMEOUT_SECONDS * 1000, job.gather_count, *job.shards]
+    environment = os.environ | {"COFLOW_SOCKET": job.testbed.socket_paths[0]}
+    output = subprocess.check_output(list(map(str, command)), env=environment)
+    return list(map(float, output.split()))
+
+
 def measure_python(job: Job, zero_copy: bool = False) -> list[float]:
     def time_gather(client: coflow.Client) -> float:
         start = time.perf_counter()
@@ -113,27 +130,25 @@ def measure_cli(job: Job) -> list[float]:
     return durations
 
 
-# The caller's interface, the shards' interface, the measurement and the shards' script.
-ROWS: list[tuple[str, str, Callable[[Job], list[float]], str | None]] = [
+# The caller's interface, the shards' interface, the measurement and the shards' command.
+ROWS: list[tuple[str, str, Callable[[Job], list[float]], Callable[[Testbed], Command] | None]] = [
     ("C++", "C++", measure_cpp, None),
+    ("C", "C++", measure_c, None),
     ("Python", "C++", measure_python, None),
     ("Python, zero_copy", "C++", lambda job: measure_python(job, zero_copy=True), None),
     ("asyncio", "C++", measure_asyncio, None),
     ("CLI", "C++", measure_cli, None),
-    ("C++", "Python", measure_cpp, THREAD_SHARD),
-    ("C++", "asyncio", measure_cpp, ASYNCIO_SHARD),
+    ("C++", "C", measure_cpp, build_c_command),
+    ("C++", "Python", measure_cpp, functools.partial(build_python_command, THREAD_SHARD)),
+    ("C++", "asyncio", measure_cpp, functools.partial(build_python_command, ASYNCIO_SHARD)),
 ]
 
 
 def run_case(job: Job, round_count: int) -> None:
     medians_ms: list[list[float]] = [[] for _ in ROWS]
-    for _, (index, (*_, measure, script)) in itertools.product(range(round_count), enumerate(ROWS)):
-        command = (
-            [sys.executable, "-c", SHARD_PREAMBLE + script, job.testbed.reply_path]
-            if script
-            else []
-        )
-        with job.testbed.start_shards(command):
+    for _, (index, row) in itertools.product(range(round_count), enumerate(ROWS)):
+        *_, measure, build_command = row
+        with job.testbed.start_shards(build_command(job.testbed) if build_command else []):
             medians_ms[index].append(statistics.median(measure(job)) * 1000)
     for (caller, shard, *_), rounds in zip(ROWS, medians_ms):
         median = statistics.median(rounds)
