@@ -1,27 +1,37 @@
 # K1070: Gathers behind overloaded rack uplinks miss more often than in 0.6.0
 
-Status: open
+Status: fixed
+Severity: other
 
 **Found by** a comparison of two builds on fresh seeds.
 
-**Symptom.** In the simulator, `racks` has 1.0, 4.5 and 4.9 points fewer gathers on time with seeds 41 to 43.
+**Symptom.** In the simulator, `racks` had 1.0, 4.5 and 4.9 points fewer gathers on time with seeds 41 to 43. The whole loss was in the first 300 ms, in which the uplinks' buffers overflowed.
 
-**Cause.** Unknown. Seed 42 has 76.6% in 0.6.0, and 76.2% with the retry budget and the outlier table. It has 72.0% with the fabric estimator and the later
-limits on retries, which were not separated. The estimator alone had gained 2.1 points with seeds 1 to 3.
+**Cause.** The hosts noticed the queue too late. Probes are up to 170 KB apart until the level rises, and the slowdown needs two of them. A busy port also hides most of a short upstream delay.
+The buffers filled in about 50 ms, and the late slowdown then reached 15 times, which demoted gathers for another 150 ms.
 
-The whole loss is in the first 300 ms, in which the uplinks' buffers overflow. In seed 42, 240 gathers of that time are on time, against 351 in 0.6.0; of the later ones, 1,448 against 1,396.
-Seeds 71 to 73 are 0.1 points below 0.6.0 on average. None of these changes helped seeds 42 and 43, which have 73.8 and 78.5 against 76.6 and 80.3:
+**Fix.** A probe that has waited in any switch queue, the port's own included, restores the least spacing. That takes 1% more datagrams on `racks`.
 
-| Change | Seeds 42 and 43 |
-|---|---|
-| A gain of the level of 8 or 15; of 60 | 74.2, 78.2; 70.9, 75.3 |
-| A gain that rises with the fill; with the loss | 62.9, 66.9; 64.2, 65.1 |
-| A slowdown of 5 for each unit of fill; of 20 | 75.8, 76.7; 73.6, 78.3 |
-| A slowdown of 0 for each unit of loss; of 10; of 25 | 70.5, 74.5; 73.1, 76.6; 73.8, 75.1 |
-| No trials for a policer | Unchanged |
-| A queue is never assigned to the port; never to one responder | 73.9, 77.6; 74.1, 78.5 |
-| Demoted gathers are served until the level is 0.5 | 73.0, 76.3 |
+Simulator, percent on time; the mean of seeds 41 to 46 over the first 0.5 s, and of 41 to 49 over 1.5 s. Each change is by itself.
 
-I had expected a higher gain to help, as 0.6.0 has 120. The deleted `PortMeter` and the acknowledgements of calls (2.0 control datagrams a flow, against 1.7) were not tested.
+| Change | 0.5 s | 1.5 s |
+|---|---|---|
+| 0.6.0 | 81.8 | 81.0 |
+| None | 72.5 | 79.6 |
+| **Any queue restores the spacing** | 81.7 | 83.1 |
+| The same, only above 20% of a buffer; above 40% | 79.5; 73.6 | |
+| Probes are always at most 4 or 2 spacings apart | 78.4; 82.9 | |
+| A sample that the median does not confirm is followed by a probe at once | 73.3 | |
+| The port explains only 70% of its busy time | 82.4 | |
+| No median of three | 83.1 | |
+| The plan feels only the root of the slowdown; at most a slowdown of 2 | 72.1; 72.5 | |
+| The gain and the slowdown of 0.6.0 | 63.6 | |
 
-**Tests.** Script: `gather/racks_lose_against_release`. Also, `lab/targets/compare_builds.py build-release-0.6.0/build/bin/coflow build/bin/coflow core/racks --seeds 41 42 43` exits with 1.
+The fix without the median has 84.9 over 1.5 s. It was not chosen, because one reordered probe would then slow a port fourfold. More frequent probes would cost every cluster three datagrams for each.
+
+Earlier attempts had varied the gains, the slowdowns and the assignment of queues, and none helped: they all changed the reaction, and the fault was in the detection.
+
+On the fresh seeds 81 to 86, the median and the worst are 83.7 and 82.4, against 81.6 and 78.3 in 0.6.0. As stored coflows they are 85.6 and 83.6, against 79.2 and 77.3.
+Seven other cases of `compare_builds.py`, among them `fanin`, `mixed` and a wrong `link_mbps`, change by at most 0.2 on seeds 81 to 83.
+
+**Tests.** `OverloadTest.HostsSlowDownBeforeUplinksOverflow`. Script: `gather/racks_lose_against_release`.

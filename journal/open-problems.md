@@ -112,7 +112,7 @@ These come from reading the code, and have no test yet.
 
 ## Ports and bulk
 
-- A trial of `LossLimit` right after a partition can set a port's rate to 0.1 Mbps for about 1.5 s.
+- A loss that ends by chance during a trial of `LossLimit` limits a lightly loaded port to its recent rate, of at least 10 Mbps, for about 1 s. A policer below that rate is not found.
 - With 10% random loss, `fanin` is 3 points below 0.6.0. Under heavy contention for CPUs, goodput behind a policer falls from about 70% to between 41% and 58%, which is undiagnosed.
 - A policer on what a host sends is not measured. A pair of hosts uses one source port at a time, so a cloud's cap on one flow stays, and it does not leave paths that have failed in both directions before its first contact.
 - On seed 1, crossed has 87.9% on time, or 89.0% with `recomputable`, against a target of 91. Free control datagrams would not reach it, and

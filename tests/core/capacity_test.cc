@@ -109,7 +109,7 @@ TEST_F(CapacityTest, QueueOfCrossTrafficIsNotTakenForTheBaseRoundTrip) {
   EXPECT_NEAR(GetHost(0).GetMetrics().ingress_capacity_bytes_per_second * 8e-6, 100, 10);
 }
 
-// K1102. A trial of LossLimit can set as low a rate for a second.
+// K1102. An estimate can be far too low for a second.
 TEST_F(CapacityTest, BacklogOfALowRateEndsWithThatRate) {
   Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});
   cluster->SetConfiguredMbps(0, 0.1);
@@ -175,6 +175,16 @@ TEST_P(RandomLossTest, IsNotTakenForCongestion) {
 
 INSTANTIATE_TEST_SUITE_P(Shares, RandomLossTest,
                          testing::Values(std::pair(0.01, 0), std::pair(0.2, 15)));
+
+// K1370. The trial took the rate of the few small datagrams for that of a policer.
+TEST_F(CapacityTest, LossAtANearlyIdlePortSetsNoLimit) {
+  Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});
+  cluster->GetFabric().ChangeImpairments([](Impairments& link) { link.loss = 0.3; });
+  for (int index = 0; index < 100; ++index) {
+    OfferFanIns(1, 10ms, 10);
+    ASSERT_NEAR(GetHost(0).GetMetrics().ingress_capacity_bytes_per_second * 8e-6, 1000, 100);
+  }
+}
 
 TEST_F(CapacityTest, FlappingSendersAreNotTakenForAPolicer) {
   Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});

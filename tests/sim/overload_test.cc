@@ -51,5 +51,18 @@ TEST(OverloadTest, MostQueriesCrossOverloadedUplinksInTime) {
   EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
 }
 
+// K1070. With widely spaced probes, the uplinks' buffers overflowed before any host slowed down.
+TEST(OverloadTest, HostsSlowDownBeforeUplinksOverflow) {
+  SimulationOptions options;
+  options.workload.name = "racks";
+  options.workload.seed = 42;
+  options.workload.host_count = 120;
+  options.workload.duration_s = 0.3;
+  options.cluster.fabric.rack_size = 40;
+  const auto result = RunSimulation(options, LoadWorkload(options.workload).value()).value().json;
+  EXPECT_LT(result["drop_share"], 0.01);
+  EXPECT_GT(result["on_time_share"], 0.7);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -267,9 +267,12 @@ void FabricEstimator::MeasureSharedQueue(HostId peer, const QueueProbeFrame& fra
   // A reference precedes all payload, so its whole delay is jitter, even if this port was busy.
   const bool is_reference = frame.role == ProbeRole::kReference;
   if (is_reference) shared_link_.NoteJitter(gap);
+  const Duration buffer_time = ComputeBufferTime(services_.options, port_mbps);
+  // A busy port hides a part of the upstream delay, and a shared buffer can overflow within a few
+  // widely spaced probes. So a wait in any queue restores the least spacing.
+  if (shared_link_.IsQueueDelay(gap, buffer_time)) GetPort(PortSide::kIngress).spacing_multiple = 1;
   if (is_port_queue) return;
-  shared_link_.AddSample(services_.now, peer, is_reference ? 0s : gap - port_time,
-                         ComputeBufferTime(services_.options, port_mbps));
+  shared_link_.AddSample(services_.now, peer, is_reference ? 0s : gap - port_time, buffer_time);
 }
 
 void FabricEstimator::EndLossInterval() {

@@ -24,8 +24,10 @@ void LossLimit::Update(Time now, bool has_other_cause, double link_mbps) {
     if (mbps_) return StartTrial(std::max(last_.delivered.GetMbps(), *mbps_ / 2));
     // The rate over a stretched interval is that of an idle port.
     const RateSample delivered = previous_.delivered + last_.delivered;
-    if (previous_.IsLossy() && delivered.time < 3 * tuning.loss_interval)
+    if (previous_.IsLossy() && delivered.time < 3 * tuning.loss_interval &&
+        delivered.GetMbps() > tuning.min_trial_mbps) {
       StartTrial(delivered.GetMbps());
+    }
   } else if (mbps_) {
     for (auto count = last_.delivered.time / tuning.loss_interval; count > 0 && *mbps_ < link_mbps;
          --count) {
@@ -42,7 +44,8 @@ void LossLimit::StartTrial(double mbps) {
   // Loss that returns as the limit rises was no coincidence.
   increase_growth_ = mbps_ ? 1 + tuning.pacing_step : tuning.unconfirmed_growth;
   increase_ = tuning.pacing_step / 10;
-  mbps_ = std::min(mbps, mbps_.value_or(mbps)) * (1 - tuning.pacing_step);
+  mbps_ = std::max(std::min(mbps, mbps_.value_or(mbps)) * (1 - tuning.pacing_step),
+                   tuning.min_trial_mbps);
   trial_interval_count_ = 2;
   trial_cause_ = last_;
 }
@@ -54,8 +57,9 @@ void LossLimit::EndTrial(Time now) {
     return;
   }
   // Only a trial below the rate that was delivered is conclusive.
-  if (*mbps_ > trial_cause_.delivered.GetMbps() * tuning.max_sample_ratio) {
-    *mbps_ /= 2;
+  if (*mbps_ >
+      std::max(trial_cause_.delivered.GetMbps(), tuning.min_trial_mbps) * tuning.max_sample_ratio) {
+    mbps_ = std::max(*mbps_ / 2, tuning.min_trial_mbps);
     trial_interval_count_ = 2;
     return;
   }

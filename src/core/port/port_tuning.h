@@ -35,7 +35,7 @@ struct PortTuning {
   // FabricEstimator; journal/fabric-estimator.md.
   struct Fabric {
     // Probes are at least this share of the port buffer apart, so a full buffer yields several
-    // samples. The spacing doubles while they find nothing, up to these multiples.
+    // samples. The spacing doubles while they meet no queue, up to these multiples.
     uint64_t probes_per_buffer = 6;
     uint64_t max_spacing = 64;
     uint64_t max_query_spacing = 8;
@@ -85,6 +85,8 @@ struct PortTuning {
     Duration loss_interval = 50ms;
     double ignored_loss_share = 0.04;
     double ignored_loss_count = 10;
+    // At a lower rate an interval has too few datagrams to show a loss, so any trial would succeed.
+    double min_trial_mbps = 10;
     // A trial must divide the loss by this much. Each failure multiplies the time until the next.
     double min_loss_reduction = 3;
     int trial_backoff_factor = 4;

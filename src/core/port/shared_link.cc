@@ -12,6 +12,12 @@ void SharedLink::NoteJitter(Duration delay) {
   jitter_ = std::max(jitter_, std::min(delay, kPortTuning.fabric.probe_interval / 2));
 }
 
+// The largest of a few delays underestimates the jitter.
+double SharedLink::ComputeFill(Duration delay, Duration buffer_time) const {
+  const std::chrono::duration<double> queue_delay = delay - 2 * jitter_;
+  return std::clamp(queue_delay / buffer_time - kPortTuning.fabric.ignored_fill, 0.0, 1.0);
+}
+
 void SharedLink::AddSample(Time now, HostId responder, Duration delay, Duration buffer_time) {
   const PortTuning::Fabric& tuning = kPortTuning.fabric;
   level_ = GetLevel(now);
@@ -24,10 +30,7 @@ void SharedLink::AddSample(Time now, HostId responder, Duration delay, Duration 
   }
   sample_time_ = now;
   jitter_ = Scale(jitter_, 1 / (1 + elapsed / tuning.memory));
-  // The largest of a few delays underestimates the jitter.
-  const double fill = std::clamp(
-      std::chrono::duration<double>(delay - 2 * jitter_) / buffer_time - tuning.ignored_fill, 0.0,
-      1.0);
+  const double fill = ComputeFill(delay, buffer_time);
   if (fill > tuning.target_fill) {
     // A queue that only one responder's probes meet is at that responder.
     if (std::exchange(queue_responder_, responder) == responder) return;

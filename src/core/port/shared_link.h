@@ -24,6 +24,10 @@ class SharedLink {
   // The recent samples had another cause.
   void Clear() { *this = {}; }
 
+  // Whether neither jitter nor the responder's own port explains `delay`.
+  [[nodiscard]] bool IsQueueDelay(Duration delay, Duration buffer_time) const {
+    return ComputeFill(delay, buffer_time) > kPortTuning.fabric.target_fill;
+  }
   // From 0, without an overload. Each unit halves the largest query that the port keeps.
   [[nodiscard]] double GetLevel(Time now) const;
   // The multiple of its usual time that the port allows for each byte.
@@ -34,11 +38,12 @@ class SharedLink {
   }
 
  private:
+  // A fill is a delay as a share of that of a full buffer.
+  [[nodiscard]] double ComputeFill(Duration delay, Duration buffer_time) const;
   [[nodiscard]] bool IsExpired(Time now) const {
     return now > sample_time_ + kPortTuning.fabric.memory;
   }
 
-  // A fill is a delay as a share of that of a full buffer.
   std::array<double, 2> last_fills_{};
   double mean_fill_ = 0;
   double lost_share_ = 0;
