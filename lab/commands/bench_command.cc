@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <fstream>
 #include <iostream>
 
 #include "base/error.h"
@@ -12,6 +13,7 @@
 #include "cluster/cluster_flags.h"
 #include "commands/report_file.h"
 #include "harness/workload_flags.h"
+#include "ipc/descriptor.h"
 
 namespace coflow {
 namespace {
@@ -169,6 +171,7 @@ class MergeCommand final : public Command {
                    "An external fault, as KIND:START:END:WHERE. Times are seconds of run time or "
                    "Unix times; WHERE is host ids (0,4-7) or @MACHINE,MACHINE")
         ->allow_extra_args(false);
+    app.add_option("--outcomes", outcomes_path_, "Write a CSV row for each coflow here");
     report_.AddOption(app);
   }
 
@@ -188,6 +191,11 @@ class MergeCommand final : public Command {
     if (!trace) return tl::unexpected(trace.error());
     for (const std::string& text : faults_) {
       if (auto added = AddFault(text, total); !added) return tl::unexpected(added.error());
+    }
+    if (!outcomes_path_.empty()) {
+      std::ofstream file(outcomes_path_);
+      WriteOutcomes(*trace, total.summary, file);
+      if (!file.flush()) return ipc::MakeSystemError(errno, "cannot write " + outcomes_path_);
     }
     return PrintBenchResult(output, report_, BuildBenchResult(*trace, std::move(total)));
   }
@@ -236,6 +244,7 @@ class MergeCommand final : public Command {
   std::vector<std::string> record_paths_;
   std::string trace_path_;
   std::vector<std::string> faults_;
+  std::string outcomes_path_;
   std::map<std::string, std::vector<HostId>> machine_hosts_;
   ReportOption report_;
 };

@@ -159,13 +159,16 @@ uint64_t CountFaults(const std::vector<FaultRecord>& faults) {
   return distinct.size();
 }
 
+bool IsOnTime(const TraceCoflow& coflow, const CoflowRecord& record) {
+  return record.lead && record.lead->completed && *record.lead->completed <= coflow.GetDeadline() &&
+         record.verified_receiver_count >= coflow.receiver_count;
+}
+
 // Totals over the coflows, as their leads' watchers saw them.
 struct Outcomes {
   void Add(const TraceCoflow& coflow, const CoflowRecord& record, bool touches_fault,
            bool has_failed_lead) {
-    const bool on_time = record.lead && record.lead->completed &&
-                         *record.lead->completed <= coflow.GetDeadline() &&
-                         record.verified_receiver_count >= coflow.receiver_count;
+    const bool on_time = IsOnTime(coflow, record);
     is_on_time.push_back(on_time);
     all.Add(on_time);
     weighted.Add(on_time, coflow.weight);
@@ -293,6 +296,21 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"by_user", by_user},
       {"port_load", BuildPortLoad(trace, workload.link_mbps, outcomes.is_on_time)}};
   return result;
+}
+
+void WriteOutcomes(const Trace& trace, const RunSummary& summary, std::ostream& output) {
+  output << "start_ms,timeout_ms,api,lead,flows,receivers,bytes,on_time,end_ms,miss_reason\n";
+  for (CoflowIndex index = 0; index < trace.coflows.size(); ++index) {
+    const TraceCoflow& coflow = trace.coflows[index];
+    const LeadObservation lead = summary.coflows[index].lead.value_or(LeadObservation{});
+    output << fmt::format(
+        "{:.1f},{:.1f},{},{},{},{},{},{:d},{},{}\n", ToMilliseconds(coflow.start),
+        ToMilliseconds(coflow.timeout), coflow.is_gather ? "gather" : "stored", coflow.lead,
+        coflow.flow_count, coflow.receiver_count, coflow.total_bytes,
+        IsOnTime(coflow, summary.coflows[index]),
+        lead.ended ? fmt::format("{:.1f}", ToMilliseconds(*lead.ended - coflow.start)) : "",
+        lead.is_missed ? GetName(lead.miss_reason) : "");
+  }
 }
 
 std::string FormatResult(const Json& result) {

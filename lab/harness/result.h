@@ -26,6 +26,9 @@ nlohmann::ordered_json BuildResult(const WorkloadOptions& workload, const Trace&
                                    const RunSummary& summary, const TransportTotals& totals,
                                    const CheckOptions& check_options = {});
 
+// Writes a CSV row for each coflow.
+void WriteOutcomes(const Trace& trace, const RunSummary& summary, std::ostream& output);
+
 // A few lines for a terminal.
 std::string FormatResult(const nlohmann::ordered_json& result);
 

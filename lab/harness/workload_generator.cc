@@ -79,6 +79,8 @@ class Generator {
       if (ends_burst) burst_leaves_.clear();
       start_s += sampler_.DrawExponential((ends_burst ? burst_size : 0.02) / coflows_per_s);
     }
+    // It is drawn last, so that the other coflows are the same without it.
+    if (profile_.wide_shuffle_bytes_per_host > 0) AddWideShuffle(trace);
     trace.Normalize();
     return trace;
   }
@@ -273,6 +275,19 @@ class Generator {
       }
     }
     trace.AddCoflow({}, ToDuration(timeout_s), profile_.bulk_weight, flows_);
+  }
+
+  // From every fifth host to as many others, with at most 400 of each.
+  void AddWideShuffle(Trace& trace) {
+    constexpr Duration kStart = std::chrono::seconds(10), kTimeout = std::chrono::minutes(5);
+    const uint32_t stride = std::max(5U, options_.host_count / 400);
+    flows_.clear();
+    for (uint32_t sender = 1; sender < options_.host_count; sender += stride) {
+      for (uint32_t receiver = 0; receiver < options_.host_count; receiver += stride)
+        flows_.push_back({0, 0, static_cast<HostId>(sender), static_cast<HostId>(receiver)});
+    }
+    DrawSizes(profile_.wide_shuffle_bytes_per_host * options_.host_count);
+    trace.AddCoflow(kStart, kTimeout, profile_.bulk_weight, flows_);
   }
 
   const WorkloadProfile& profile_;

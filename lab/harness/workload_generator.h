@@ -57,6 +57,8 @@ struct WorkloadProfile {
   double second_user_share = 0;
   double bulk_port_share = 0;  // The share of each hub's port that one bulk shuffle needs.
   uint32_t bulk_weight = 100;
+  // If positive, one shuffle of this size for each host runs among a part of the cluster.
+  double wide_shuffle_bytes_per_host = 0;
 };
 
 // Returns coflows per second at load 1, from a sample of coflows. It is the same for every seed.
