@@ -126,8 +126,9 @@ def main() -> None:
     setup_time_s = options.start_at
     for step in steps:
         start_s = setup_time_s + SETUP_S[step.kind]
-        # A machine that restarts rejoins the step that is running.
-        if time.time() < start_s + step.duration_s:
+        # A machine that restarts rejoins the step that is running. The last one can have a bulk
+        # coflow that outlasts its arrivals.
+        if time.time() < start_s + step.duration_s or step is steps[-1]:
             sleep_until(setup_time_s)
             run_step(step, start_s, options)
         setup_time_s = start_s + step.duration_s + CLEANUP_S[step.kind]
