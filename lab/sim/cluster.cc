@@ -45,6 +45,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
 void SimulatedCluster::SetMemberCount(size_t member_count) {
   Membership membership{std::vector(member_count, options_.fabric.link_mbps)};
   membership.domains = options_.node.membership->domains;
+  membership.recovery_ids = options_.node.membership->recovery_ids;
   for (size_t host = member_count; host < options_.host_count; ++host)
     membership.removed_hosts.insert(static_cast<HostId>(host));
   SetMembership(std::move(membership));
@@ -80,6 +81,16 @@ void SimulatedCluster::SetConfiguredMbps(HostId host, double link_mbps) {
   Membership membership = *options_.node.membership;
   membership.link_mbps.at(host) = link_mbps;
   SetMembership(std::move(membership));
+}
+
+void SimulatedCluster::SetRecoveryId(HostId host, RecoveryId id) {
+  const auto copy_with_id = [&](const Membership& membership) {
+    auto copy = std::make_shared<Membership>(membership);
+    copy->recovery_ids[host] = id;
+    return copy;
+  };
+  options_.node.membership = copy_with_id(*options_.node.membership);
+  GetHost(host).SetMembership(copy_with_id(GetHost(host).GetMembership()));
 }
 
 Membership SimulatedCluster::CopyMembershipWithout(const std::vector<HostId>& hosts) const {

@@ -45,6 +45,8 @@ class SimulatedCluster {
   void SetLabels(const std::vector<HostLabels>& labels);
   // The same, only in the file of `host`, until the next change of the common file.
   void SetLabelsAt(HostId host, const std::vector<HostLabels>& labels);
+  // Sets the recovery_id of `host` in its cluster file, and in every later one. 0 deletes the key.
+  void SetRecoveryId(HostId host, RecoveryId id);
   // Changes the link_mbps of `host` in every node's membership, and not in the fabric.
   void SetConfiguredMbps(HostId host, double link_mbps);
   // Deletes the entries of `hosts` from every cluster file, without declaring them removed.

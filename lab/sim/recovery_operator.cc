@@ -31,6 +31,13 @@ bool NamesRemedy(const Error& error) {
           error.message.find("coflow init") != std::string::npos);
 }
 
+std::optional<RecoveryId> ParseRequestedRecoveryId(const Error& error) {
+  constexpr std::string_view kPrefix = "`recovery_id = ";
+  const size_t offset = error.message.find(kPrefix);
+  if (offset == std::string::npos) return std::nullopt;
+  return std::stoul(error.message.substr(offset + kPrefix.size()));
+}
+
 RecoveryOperator::RecoveryOperator(SimulatedCluster& cluster, DiskHistory& disks,
                                    RecoveryOperatorOptions options)
     : cluster_(cluster),
@@ -90,6 +97,8 @@ void RecoveryOperator::InitializeHost(HostId id) {
 
 void RecoveryOperator::RecoverHost(HostId id) {
   recovered_hosts_.insert(id);
+  if (const auto recovery_id = std::exchange(hosts_[id].requested_recovery_id, std::nullopt))
+    cluster_.SetRecoveryId(id, *recovery_id);
   const bool assumes_current = !disks_.HasDiskFault(id) && sampler_.DrawIndex(2) == 0;
   const size_t index = disks_.StartRecovery(id, hosts_[id].stall_time);
   if (options_.sink != nullptr) {
@@ -107,6 +116,7 @@ void RecoveryOperator::RecoverHost(HostId id) {
                     : summary.error().message));
         hosts_[id].needs_restart =
             !summary && summary.error().message.find("restart it") != std::string::npos;
+        if (!summary) hosts_[id].requested_recovery_id = ParseRequestedRecoveryId(summary.error());
         disks_.FinishRecovery(index, summary ? assumes_current || !summary->is_quarantined
                                              : !MayHaveTakenEffect(summary.error()));
       });

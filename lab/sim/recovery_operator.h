@@ -40,6 +40,7 @@ class RecoveryOperator {
     Time error_time = kNever;
     Time next_remedy_time;
     bool needs_restart = false;  // The error of `coflow recover` has asked for that.
+    std::optional<RecoveryId> requested_recovery_id;  // By that error.
   };
 
   void PollHosts();
@@ -60,5 +61,7 @@ class RecoveryOperator {
 
 // Whether `error` says that its request waits for `coflow init` or `coflow recover`.
 bool NamesRemedy(const Error& error);
+// The recovery_id that an error of `coflow recover` asks the operator to set.
+std::optional<RecoveryId> ParseRequestedRecoveryId(const Error& error);
 
 }  // namespace coflow

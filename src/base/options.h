@@ -15,6 +15,12 @@ namespace coflow {
 // Random, and 0 for none.
 using DirectoryId = uint64_t;
 
+// The `recovery_id` of a host's entry in the cluster file, or 0; see core/replication/registrars.h.
+// The range is above every HistoryId, and fits a varint of 4 bytes.
+using RecoveryId = uint32_t;
+inline constexpr RecoveryId kMinRecoveryId = 1 << 24;
+inline constexpr RecoveryId kMaxRecoveryId = (1 << 28) - 1;
+
 // The hosts and users of a cluster; shared between nodes in the simulator.
 struct Membership {
   // Indexed by HostId; 0 for an id that is not in the cluster.
@@ -24,6 +30,7 @@ struct Membership {
   // The hosts that an operator has declared gone for good. None of them is in the cluster.
   std::set<HostId> removed_hosts;
   FailureDomains domains;
+  std::map<HostId, RecoveryId> recovery_ids;
 
   [[nodiscard]] bool Contains(HostId host) const {
     return host < link_mbps.size() && link_mbps[host] > 0;
@@ -31,6 +38,10 @@ struct Membership {
   // A host that is neither contained nor removed may be missing from an outdated cluster file, so
   // its absence must not erase or acknowledge anything.
   [[nodiscard]] bool IsRemoved(HostId host) const { return removed_hosts.contains(host); }
+  [[nodiscard]] RecoveryId GetRecoveryId(HostId host) const {
+    const auto found = recovery_ids.find(host);
+    return found == recovery_ids.end() ? 0 : found->second;
+  }
   [[nodiscard]] double GetShareWeight(uint32_t uid) const {
     const auto found = share_weights.find(uid);
     return found == share_weights.end() ? 1 : found->second;

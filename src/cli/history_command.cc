@@ -62,8 +62,9 @@ class RecoverCommand final : public HistoryCommand {
         "The host starts a new history from the replicas that respond, and resumes no running\n"
         "coflow. It quarantines the flows that it inherits: `coflow recv` fails with\n"
         "outcome_unknown, and returns them with --partial. A host that has a quorum\n"
-        "keeps its history. The exit status is 5 if too few hosts respond. Needs root or the\n"
-        "daemon's user.");
+        "keeps its history. If silent hosts could later outvote the recovery, the exit status is\n"
+        "5, and the error gives a recovery_id for the cluster file. Needs root or the daemon's\n"
+        "user.");
   }
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,

@@ -94,6 +94,7 @@ std::shared_ptr<Membership> BuildMembership(const ClusterConfig& config) {
   for (const HostConfig& host : config.hosts) {
     membership->link_mbps[host.id] = host.link_mbps != 0 ? host.link_mbps : config.link_mbps;
     labels[host.id] = host.labels;
+    if (host.recovery_id != 0) membership->recovery_ids[host.id] = host.recovery_id;
   }
   membership->domains = FailureDomains(labels);
   membership->share_weights = config.share_weights;

@@ -25,6 +25,7 @@ struct HostConfig {
   std::string socket_path;
   std::string metrics_address;  // "host:port", for HTTP.
   HostLabels labels;            // `rack` and `zone` in the file.
+  RecoveryId recovery_id = 0;
 
   bool operator==(const HostConfig&) const = default;
 };

@@ -62,6 +62,7 @@ void VisitHostFields(auto& host, auto& visit) {
   visit("address", host.address, Address{});
   visit("rack", host.labels.rack, Label{});
   visit("zone", host.labels.zone, Label{});
+  visit("recovery_id", host.recovery_id, Range<RecoveryId>{kMinRecoveryId, kMaxRecoveryId});
   VisitInheritedFields(host, visit);
 }
 

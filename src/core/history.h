@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/options.h"
 #include "base/spec.h"
 
 namespace coflow {
@@ -35,6 +36,10 @@ struct HistoryStatus {
   // The voters of the newest witness set that the host knows. Only Node sets these.
   std::vector<HostId> witnesses;
   std::vector<HostId> spares;
+  // The recovery_id of that set, and the one in the cluster file; 0 if absent. Only Node sets
+  // these.
+  RecoveryId recovery_id = 0;
+  RecoveryId configured_recovery_id = 0;
 };
 
 struct RecoverySummary {

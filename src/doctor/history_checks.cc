@@ -31,6 +31,26 @@ Finding CheckHistory(const nlohmann::json& history) {
   return finding;
 }
 
+// CheckHistory reports a host that a mismatch has stopped.
+std::optional<Finding> CheckRecoveryId(const nlohmann::json& history) {
+  const auto id = history.value<uint32_t>("recovery_id", 0);
+  const auto configured_id = history.value<uint32_t>("configured_recovery_id", 0);
+  if (id == configured_id || history.at("state") != "ready") return std::nullopt;
+  if (configured_id == 0) {
+    return Finding{"recovery_id", Severity::kFailure,
+                   "the cluster file lacks this host's recovery_id, so the loss of its disk could "
+                   "undo releases",
+                   fmt::format("Set `recovery_id = {}` in this host's entry, and reload.", id)};
+  }
+  return Finding{
+      "recovery_id", Severity::kFailure,
+      fmt::format("this host's history lacks recovery_id {} of the cluster file, so it would not "
+                  "resume after a restart",
+                  configured_id),
+      fmt::format("Run `coflow recover`. If no daemon has run that with this id, {} and reload.",
+                  id == 0 ? "delete the key" : fmt::format("set `recovery_id = {}`", id))};
+}
+
 Finding CheckDirectoryId(const nlohmann::json& info) {
   const std::string message =
       "the data directory has id " + info.at("directory_id").get<std::string>();
@@ -66,8 +86,10 @@ Finding CheckOrphans(const nlohmann::json& node) {
 std::vector<Finding> CheckDurability(const nlohmann::json& info) {
   // The node has no data directory, or the daemon is still that of 0.6.0.
   if (!info.contains("directory_id")) return {};
-  return {CheckDirectoryId(info), CheckHistory(info.at("history")),
-          CheckQuarantine(info.at("node")), CheckOrphans(info.at("node"))};
+  std::vector<Finding> findings{CheckDirectoryId(info), CheckHistory(info.at("history")),
+                                CheckQuarantine(info.at("node")), CheckOrphans(info.at("node"))};
+  if (auto finding = CheckRecoveryId(info.at("history"))) findings.push_back(std::move(*finding));
+  return findings;
 }
 
 }  // namespace coflow

@@ -269,8 +269,9 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must list this host, {}, with id {}",
                      options_.cluster_file.string(), host_.name, host_.id);
   }
-  // Everything but the other hosts, the labels and the keys was fixed at the start.
+  // Everything but the other hosts, the labels, recovery_id and the keys was fixed at the start.
   host_.labels = host->labels;
+  host_.recovery_id = host->recovery_id;
   labels_digest_ = loaded.labels_digest;
   config_.key_file = loaded.config.key_file;
   config_.removed_host_ids = loaded.config.removed_host_ids;

@@ -106,7 +106,9 @@ nlohmann::json DescribeHistory(const HistoryStatus& status) {
           {"message", status.message},
           {"missing_hosts", status.missing_hosts},
           {"witnesses", status.witnesses},
-          {"spares", status.spares}};
+          {"spares", status.spares},
+          {"recovery_id", status.recovery_id},
+          {"configured_recovery_id", status.configured_recovery_id}};
 }
 
 std::optional<std::string> FindHistoryProblem(const HistoryStatus& status) {

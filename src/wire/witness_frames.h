@@ -138,7 +138,8 @@ struct Voters {
 };
 
 // The histories that `coflow recover` has replaced with this one, so that their replicas are
-// obsolete. Release 0.6.0 lists those that it has merged.
+// obsolete. Release 0.6.0 lists those that it has merged. One of the ids can be a RecoveryId, which
+// stands for every history that lacks it.
 struct SupersededHistories {
   std::vector<HistoryId> ids;
 
@@ -225,7 +226,6 @@ struct WitnessOpenFrame {
   bool reserved_flag = false;  // Only earlier releases use the reserved fields.
   // The host is draining, but without it the set would have fewer than two directories.
   bool is_irreplaceable = false;
-  bool is_uninterrupted = false;  // Of the coordinator; see core/replication/registrars.h.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -235,7 +235,6 @@ struct WitnessOpenFrame {
     SerializeTrailingFields(codec, witnesses.superseded);
     witnesses.SerializeDirectories(codec);
     witnesses.SerializeRegistrars(codec);
-    if (witnesses.HasRegistrars()) SerializeTrailingFields(codec, is_uninterrupted);
   }
 };
 
@@ -256,9 +255,8 @@ struct WitnessStateFrame {
   bool may_erase_facts = false;
   // The highest epoch of a fact of this replica, if that is above the watermark's; otherwise 0.
   uint64_t fact_epoch = 0;
-  DirectoryId directory_id = 0;   // See FactTable::GetDirectoryId.
-  bool is_leaving = false;        // The drain waits for nothing but its removal from the sets.
-  bool is_uninterrupted = false;  // This incarnation has stored a WitnessOpenFrame with that flag.
+  DirectoryId directory_id = 0;  // See FactTable::GetDirectoryId.
+  bool is_leaving = false;       // The drain waits for nothing but its removal from the sets.
   std::array<bool, 2> reserved_flags{};
   std::vector<HostId> reserved_hosts;
 
@@ -275,7 +273,6 @@ struct WitnessStateFrame {
     SerializeTrailingFields(codec, Fixed64{directory_id});
     witnesses.SerializeDirectories(codec);
     witnesses.SerializeRegistrars(codec);
-    if (witnesses.HasRegistrars()) SerializeTrailingFields(codec, is_uninterrupted);
   }
 };
 

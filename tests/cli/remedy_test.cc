@@ -26,6 +26,12 @@ class CliRemedyTest : public CliClusterTest {
     cluster_->KillHost(host);
     fs::remove_all(cluster_->GetDataDirectory(host));
   }
+  void SetRecoveryId(RecoveryId id) {
+    ClusterConfig config = LoadClusterConfig(cluster_->GetClusterFile()).value();
+    config.hosts[0].recovery_id = id;
+    ASSERT_TRUE(SaveClusterConfig(config, cluster_->GetClusterFile()));
+    EXPECT_EQ(RunOn(0, {"reload", "--json"}).ParseJson()["needs_restart"], false);
+  }
   // As a move to another disk does.
   void CopyDataDirectory(HostId host) {
     const fs::path data = cluster_->GetDataDirectory(host);
@@ -107,6 +113,12 @@ TEST_F(CliRemedyTest, RecoverResumesAHostThatInitRefuses) {
   EXPECT_THAT(RunOn(0, {"status"}).output, HasSubstr("coflow recover"));
   EXPECT_THAT(RunOn(0, {"init"}), ExitsWith(ExitCode::kConflict));
 
+  // An earlier recovery might have told only host2.
+  const auto refused = RunOn(0, {"recover"});
+  const std::string key = "`recovery_id = ";
+  ASSERT_THAT(refused, FailsWith(ExitCode::kUnavailable, key));
+  const RecoveryId id = std::stoul(refused.errors.substr(refused.errors.find(key) + key.size()));
+  SetRecoveryId(id);
   const nlohmann::json summary = RunOn(0, {"recover", "--json"}).ParseJson();
   EXPECT_EQ(summary.at("is_new_history"), true);
   EXPECT_EQ(summary.at("is_quarantined"), true);
@@ -120,6 +132,12 @@ TEST_F(CliRemedyTest, RecoverResumesAHostThatInitRefuses) {
   EXPECT_EQ(RunOn(0, {"recover", "--assume-current", "--json"}).ParseJson().at("is_new_history"),
             false);
   EXPECT_THAT(GetFinding(0, "quarantine"), testing::StartsWith("ok"));
+  for (const RecoveryId wrong_id : {RecoveryId{0}, id ^ 1}) {
+    SetRecoveryId(wrong_id);
+    EXPECT_THAT(GetFinding(0, "recovery_id"),
+                testing::AllOf(testing::StartsWith("failure"),
+                               HasSubstr(fmt::format("`recovery_id = {}`", id))));
+  }
   ExpectFlow(spec, text);
 }
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster.h"
+#include "sim/recovery_operator.h"
 #include "wire/frame_codec.h"
 #include "wire/key.h"
 
@@ -169,8 +170,18 @@ class ScenarioTest : public testing::Test {
     EXPECT_TRUE(cluster->RunUntil([&] { return result.has_value(); }, 600s));
     return result && !*result ? std::optional(result->error().code) : std::nullopt;
   }
-  // Runs `coflow recover` on `host`.
+  // Sets the recovery_id that `result` of `coflow recover` requests, and returns whether it does.
+  bool ApplyRecoveryId(HostId host, const Result<RecoverySummary>& result) {
+    const auto id = result ? std::nullopt : ParseRequestedRecoveryId(result.error());
+    if (id) cluster->SetRecoveryId(host, *id);
+    return id.has_value();
+  }
+  // Runs `coflow recover` on `host`, and repeats it with the recovery_id that its error requests.
   Result<RecoverySummary> RecoverHistory(HostId host, bool assume_current = false) {
+    const Result<RecoverySummary> result = RunRecoverCommand(host, assume_current);
+    return ApplyRecoveryId(host, result) ? RunRecoverCommand(host, assume_current) : result;
+  }
+  Result<RecoverySummary> RunRecoverCommand(HostId host, bool assume_current = false) {
     std::optional<Result<RecoverySummary>> result;
     GetHost(host).GetNode().RecoverHistory(
         GetHost(host).GetLocalTime(), assume_current,

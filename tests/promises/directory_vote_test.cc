@@ -264,7 +264,7 @@ TEST_F(DirectoryVoteTest, RecoverNeedsHalfOfTheNearestHosts) {
   const Coflow coflow = StoreCoflow();
   GetHost(4).Kill();
   LoseQuorum();
-  const Result<RecoverySummary> refused = RecoverHistory(0);
+  const Result<RecoverySummary> refused = RunRecoverCommand(0);
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, testing::HasSubstr("hosts 1, 2, 4"));
   RemoveHosts({4});
@@ -272,8 +272,8 @@ TEST_F(DirectoryVoteTest, RecoverNeedsHalfOfTheNearestHosts) {
   ExpectQuarantine(coflow);
 }
 
-// Hosts 1 to 4 are wrongly declared removed, beyond the registrars' margin, so they still hold the
-// earlier history.
+// Hosts 1 to 4 are wrongly declared removed, so they still hold the earlier history, and the
+// recovery_id is deleted from the cluster file.
 TEST_F(DirectoryVoteTest, HostThatHasResumedASupersededHistoryUndoesNoRelease) {
   StartCluster(6);
   const Coflow coflow = StoreCoflow();
@@ -285,6 +285,7 @@ TEST_F(DirectoryVoteTest, HostThatHasResumedASupersededHistoryUndoesNoRelease) {
   cluster->GetFabric().HealPartitions();
   cluster->GetFabric().Partition({5});
   cluster->OmitMembersAt(0, {});
+  cluster->SetRecoveryId(0, 0);
   Restart(0, /*wipe_disk=*/true);
   cluster->RunFor(5s);
   ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);

@@ -83,7 +83,7 @@ TEST_F(DrainedWitnessTest, UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery) {
   EXPECT_THAT(failed.sends[0]->GetLast<Error>()->message, testing::HasSubstr("coflow doctor"));
   ExpectUnavailableRead(failed, "coflow recover");
   EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
-  ASSERT_FALSE(RecoverHistory(0, /*assume_current=*/true));
+  ASSERT_FALSE(RunRecoverCommand(0, /*assume_current=*/true));
   cluster->SetMembers({1}, false);
   ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   EXPECT_EQ(GetError(LaunchLocalFlow().sends[0]), std::nullopt);

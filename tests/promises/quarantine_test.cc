@@ -50,9 +50,10 @@ class QuarantineTest : public ScenarioTest {
   // `coflow recover` changes nothing before that.
   Duration GetSearchDuration() { return cluster->GetOptions().node.outcome_timeout; }
   void Recover(bool assume_current = false) {
-    const RecoveryResult result = StartRecovery(assume_current);
-    ASSERT_TRUE(cluster->RunUntil([&] { return result->has_value(); }, 60s));
-    ASSERT_TRUE(result->value()) << result->value().error().message;
+    const Time start_time = cluster->GetTime();
+    const Result<RecoverySummary> result = RecoverHistory(0, assume_current);
+    ASSERT_TRUE(result) << result.error().message;
+    ASSERT_LE(cluster->GetTime() - start_time, 60s);
   }
   Log StartRead(const Coflow& coflow, std::vector<FlowId> flow_ids = {},
                 bool allows_unknown_status = false) {

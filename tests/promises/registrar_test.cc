@@ -1,4 +1,7 @@
-// K1003, K1001: a new directory continues a history only if its registrars rule out a recovery.
+// K1003, K1230, K1001: a new directory continues a history only if its registrars and the cluster
+// file rule out a recovery.
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "core/replication/registrars.h"
@@ -21,18 +24,13 @@ class SupersededHistoryTest : public QuorumTest, public testing::WithParamInterf
     if (!GetParam()) KillHosts(voters);
     return coflow;
   }
-  void ExpectRefusedRecovery(const std::vector<HostId>& omitted_voters) {
-    cluster->OmitMembersAt(0, omitted_voters);
-    cluster->RunFor(6s);
-    const Result<RecoverySummary> refused = RecoverHistory(0);
-    EXPECT_THAT(refused ? "" : refused.error().message, HasSubstr("removed_host_ids"));
-  }
   // Host 0 then loses its disk.
-  void ReleaseAfterRecovery(const Coflow& coflow) {
+  void ReleaseAfterRecovery(const Coflow& coflow, bool needs_recovery_id) {
     cluster->RunFor(20s);
     Restart(0);
     const Result<RecoverySummary> summary = RecoverHistory(0);
     EXPECT_TRUE(summary && summary->is_new_history);
+    EXPECT_EQ(GetHost(0).GetMembership().GetRecoveryId(0) != 0, needs_recovery_id);
     EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
     LoseHost(0);
     cluster->OmitMembersAt(0, {});
@@ -56,38 +54,53 @@ class SupersededHistoryTest : public QuorumTest, public testing::WithParamInterf
 INSTANTIATE_TEST_SUITE_P(OldVoters, SupersededHistoryTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Partitioned" : "Down"; });
 
-// A declaration that hosts are gone, although they run, is outside the fault model. So with a
-// partition, these two end at the refusal of the recovery.
 TEST_P(SupersededHistoryTest, RemovedVotersReturnWhileTheOtherHostIsDown) {
-  const Coflow coflow = StoreCoflowAndLoseVoters(5, {1, 2, 3});
-  ExpectRefusedRecovery({1, 2, 3});
-  if (GetParam()) return;
-  cluster->OmitMembersAt(0, {1, 2, 3}, /*is_declared=*/true);
-  ReleaseAfterRecovery(coflow);
-  KillHosts({4});
-  ExpectNoDelivery(coflow, {1, 2, 3}, "host 4 does not respond");
+  for (const std::vector<HostId>& voters : {std::vector<HostId>{1, 2, 3}, {1, 2, 3, 4}}) {
+    const HostId other_host = voters.back() + 1;
+    const Coflow coflow = StoreCoflowAndLoseVoters(other_host + 1, voters);
+    cluster->OmitMembersAt(0, voters, /*is_declared=*/true);
+    ReleaseAfterRecovery(coflow, /*needs_recovery_id=*/true);
+    KillHosts({other_host});
+    ExpectNoDelivery(coflow, voters, fmt::format("(such as hosts {})", other_host));
+  }
 }
 
-TEST_P(SupersededHistoryTest, RemovedVotersReturnAfterTheOtherHostHasLostItsDisk) {
+TEST_P(SupersededHistoryTest, OmittedVotersReturnAfterTheOtherHostHasLostItsDisk) {
   const Coflow coflow = StoreCoflowAndLoseVoters(5, {1, 2, 3});
-  ExpectRefusedRecovery({1, 2, 3});
-  if (GetParam()) return;
-  cluster->OmitMembersAt(0, {1, 2, 3}, /*is_declared=*/true);
-  ReleaseAfterRecovery(coflow);
+  cluster->OmitMembersAt(0, {1, 2, 3});
+  ReleaseAfterRecovery(coflow, /*needs_recovery_id=*/true);
   Restart(4, /*wipe_disk=*/true);
-  ExpectNoDelivery(coflow, {1, 2, 3}, "host 4 has another data directory");
+  ExpectNoDelivery(coflow, {1, 2, 3}, "no history with the recovery_id");
+}
+
+// K1230.
+TEST_P(SupersededHistoryTest, RecoveryFindsOnlyAnOutdatedListOfRegistrars) {
+  const std::vector<HostId> former_hosts{3, 6, 7, 8};
+  const std::vector<HostId> current_hosts{1, 2, 4, 5};
+  const Coflow coflow = StoreCoflowAndLoseVoters(9, former_hosts);
+  cluster->RunFor(60s);
+  LoseHost(0);
+  cluster->GetFabric().HealPartitions();
+  cluster->GetFabric().Partition(current_hosts);
+  if (!GetParam()) {
+    KillHosts(current_hosts);
+    StartHosts(former_hosts);
+  }
+  ReleaseAfterRecovery(coflow, /*needs_recovery_id=*/true);
+  KillHosts(former_hosts);
+  ExpectNoDelivery(coflow, current_hosts, "no history with the recovery_id");
 }
 
 TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryAreRemoved) {
   const Coflow coflow = StoreCoflowAndLoseVoters(9, {1, 2, 3, 4});
-  ReleaseAfterRecovery(coflow);
+  ReleaseAfterRecovery(coflow, /*needs_recovery_id=*/false);
   RemoveHosts({5, 6, 7, 8});
   ExpectNoDelivery(coflow, {1, 2, 3, 4}, "host 5 is not in the cluster file");
 }
 
 TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryLoseTheirDisks) {
   const Coflow coflow = StoreCoflowAndLoseVoters(9, {1, 2, 3, 4});
-  ReleaseAfterRecovery(coflow);
+  ReleaseAfterRecovery(coflow, /*needs_recovery_id=*/false);
   for (const HostId host : {5, 6, 7, 8}) LoseHost(host);
   StartHosts({5, 6, 7, 8});
   ExpectNoDelivery(coflow, {1, 2, 3, 4}, "host 5 has another data directory");
@@ -133,8 +146,8 @@ TEST_P(TwoHistoriesTest, RecoveryWaitsForTheRegistrarsOfBoth) {
   EXPECT_FALSE(summary.value_or(RecoverySummary{}));
   Restart(0);
   EXPECT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
-  const Result<RecoverySummary> repeated = RecoverHistory(0);
-  EXPECT_THAT(repeated ? "" : repeated.error().message, HasSubstr("removed_host_ids"));
+  const Result<RecoverySummary> repeated = RunRecoverCommand(0);
+  EXPECT_THAT(repeated ? "" : repeated.error().message, HasSubstr("recovery_id"));
   cluster->GetFabric().HealPartitions();
   cluster->RunFor(10s);
   EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
@@ -156,21 +169,157 @@ TEST_F(QuorumTest, ListedHostsThatHaveNeverRunDelayNoDiskReplacement) {
   }
 }
 
-TEST_F(QuorumTest, NewDirectoryWaitsForOneOfFourRegistrarsOnlyIfAllOthersHaveRestarted) {
-  for (const bool is_interrupted : {false, true}) {
-    StartCluster(5);
-    const Coflow coflow = StoreCoflow();
-    for (const HostId host : {0, 3}) GetHost(host).Kill();
-    for (const HostId host : {1, 2}) Restart(host);
-    if (is_interrupted) Restart(4);
+TEST_F(QuorumTest, NewDirectoryNeedsThreeOfFourRegistrarsThatHaveRestarted) {
+  StartCluster(5);
+  const Coflow coflow = StoreCoflow();
+  for (const HostId host : {0, 3}) GetHost(host).Kill();
+  for (const HostId host : {1, 2, 4}) Restart(host);
+  cluster->RunFor(60s);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+using RecoveryIdTest = QuorumTest;
+
+// Either host is half of the registrars, so neither recovery learns of the other.
+TEST_F(RecoveryIdTest, TwoRecoveriesOnDifferentHostsUndoNoRelease) {
+  StartCluster(3);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  const auto replace_disk_beside = [&](HostId running_host, HostId stopped_host) {
+    LoseHost(0);
+    GetHost(stopped_host).Kill();
+    Restart(running_host);
+    StartHosts({0});
+  };
+  replace_disk_beside(2, 1);
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  replace_disk_beside(1, 2);
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  replace_disk_beside(2, 1);
+  ExpectUnavailableRead(coflow, "no history with the recovery_id");
+  StartHosts({1});
+  ASSERT_TRUE(RecoverHistory(0));
+  EXPECT_THAT(GetReadError(coflow),
+              testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
+}
+
+TEST_F(RecoveryIdTest, RequestedIdOutlastsARestartAndLaterHistoriesInheritIt) {
+  StartCluster(3);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  GetHost(1).Kill();
+  Restart(0, /*wipe_disk=*/true);
+  const Result<RecoverySummary> refused = RunRecoverCommand(0);
+  ASSERT_FALSE(refused);
+  const RecoveryId id = ParseRequestedRecoveryId(refused.error()).value_or(0);
+  cluster->SetRecoveryId(0, id);
+  Restart(0);
+  ASSERT_TRUE(RunRecoverCommand(0, /*assume_current=*/true));
+  StartHosts({1});
+  for (size_t count = 0; count <= kMaxSupersededHistoryCount; ++count) {
+    cluster->RunFor(20s);
+    RestoreFiles(TakeSnapshots({0, 1, 2}));
+    const Result<RecoverySummary> summary = RunRecoverCommand(0, /*assume_current=*/true);
+    ASSERT_TRUE(summary && summary->is_new_history);
+    EXPECT_EQ(GetHost(0).GetNode().GetHistoryStatus().recovery_id, id);
+  }
+  cluster->RunFor(20s);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+// A registrar may have stored a later list before it lost its disk.
+TEST_F(RecoveryIdTest, RecoveryCountsNoRegistrarThatIsReplacedAfterItsSearch) {
+  StartCluster(3);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  RestoreFiles(TakeSnapshots({0, 1, 2}));
+  DropFrames<WitnessOpenFrame>(
+      INT_MAX, [](const WitnessOpenFrame& frame) { return IsFirstRecoveredSet(frame.witnesses); });
+  EXPECT_FALSE(RunRecoverCommand(0, /*assume_current=*/true));
+  for (const HostId host : {1, 2}) Restart(host, /*wipe_disk=*/true);
+  cluster->GetFabric().SetFilter(nullptr);
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) Restart(0);
+    cluster->RunFor(5s);
+    ExpectUnavailableRead(coflow, "too few of its registrars");
+  }
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+// The owner finds six of 12 registrars, and cannot tell them before a deputy has replaced those.
+TEST_F(RecoveryIdTest, RecoveryCountsNoRegistrarThatHasALaterList) {
+  const std::vector<HostId> found_hosts{3, 8, 9, 10, 11, 12};
+  const std::vector<HostId> hidden_hosts{1, 2, 4, 5, 6, 7};
+  StartCluster(13);
+  sender = 1;
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  cluster->GetFabric().Partition(hidden_hosts);
+  Restart(0);
+  DropFrames<WitnessOpenFrame>(
+      INT_MAX, [](const WitnessOpenFrame& frame) { return IsFirstRecoveredSet(frame.witnesses); });
+  EXPECT_FALSE(RunRecoverCommand(0));
+  GetHost(0).Pause();
+  cluster->GetFabric().HealPartitions();
+  for (const HostId host : found_hosts) {
     cluster->RunFor(60s);
-    Restart(0, /*wipe_disk=*/true);
-    if (is_interrupted) {
-      ExpectUnavailableRead(coflow, "host 3 does not respond");
-      StartHosts({3});
-    }
+    GetHost(host).Pause();
+  }
+  cluster->RunFor(60s);
+  cluster->GetFabric().Partition(hidden_hosts);
+  cluster->GetFabric().SetFilter(nullptr);
+  for (const HostId host : found_hosts) GetHost(host).Resume();
+  GetHost(0).Resume();
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHistoryState(), HistoryState::kNeedsRecovery);
+  EXPECT_TRUE(ApplyRecoveryId(0, RunRecoverCommand(0)));
+  ASSERT_TRUE(RunRecoverCommand(0));
+  ExpectQuarantine(coflow);
+}
+
+// The log of the owner must show that the list may have changed, if no registrar does.
+TEST_F(RecoveryIdTest, OwnerSyncsAJointSetBeforeItReplacesMostRegistrars) {
+  StartCluster(9);
+  StoreCoflow();
+  cluster->RunFor(3s);
+  for (const HostId host : {3, 6, 7, 8}) GetHost(host).Kill();
+  bool has_final_set = false;
+  DropFrames<WitnessOpenFrame>(INT_MAX, [&](const WitnessOpenFrame& frame) {
+    has_final_set |=
+        frame.owner == 0 && !frame.witnesses.next && frame.witnesses.current.registrars.size() == 4;
+    return false;
+  });
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_final_set; }, 60s));
+  GetHost(0).LosePower();
+  for (const HostId host : {1, 2, 4, 5}) GetHost(host).Kill();
+  StartHosts({0, 3, 6, 7, 8});
+  EXPECT_TRUE(ApplyRecoveryId(0, RunRecoverCommand(0)));
+}
+
+TEST_F(RecoveryIdTest, WrongIdStopsARestartedHostAndLosesNothing) {
+  for (const bool is_disk_lost : {false, true}) {
+    const Coflow coflow = StoreCoflow();
+    cluster->SetRecoveryId(0, kMinRecoveryId);
+    EXPECT_TRUE(IsReadable(coflow));
+    Restart(0, is_disk_lost);
+    ExpectUnavailableRead(coflow, fmt::format("recovery_id {} of its cluster", kMinRecoveryId));
+    cluster->SetRecoveryId(0, 0);
     EXPECT_TRUE(IsReadable(coflow));
   }
+}
+
+TEST_F(RecoveryIdTest, FirstHistoryTakesTheIdOfTheClusterFile) {
+  StartCluster(4, {0});
+  cluster->SetRecoveryId(0, kMaxRecoveryId);
+  for (const HostId host : {1, 2, 3}) LoseHost(host);
+  AddHosts({0, 1, 2, 3});
+  const Coflow coflow = StoreCoflow();
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
 }
 
 // K1000.
@@ -194,10 +343,8 @@ TEST(RegistrarTest, NoTakeoverMissesEveryHostOfARecovery) {
     for (HostId told_count = 0; told_count <= count; ++told_count) {
       const auto is_told = [&](const Registrar& registrar) { return registrar.host <= told_count; };
       const auto is_other = std::not_fn(is_told);
-      const bool can_recover = ListRegistrarsMissingForRecovery(registrars, {}, is_told).empty();
-      EXPECT_NE(can_recover,
-                ListRegistrarsMissingForTakeover(registrars, /*is_uninterrupted=*/true, is_other)
-                    .empty());
+      EXPECT_NE(ListMissingRegistrars(Quorum::kWrite, registrars, is_told).empty(),
+                ListMissingRegistrars(Quorum::kRead, registrars, is_other).empty());
     }
   }
 }
@@ -216,11 +363,10 @@ TEST(RegistrarTest, LargestSetFitsTheSmallestPathMtu) {
                     voters,
                     voters,
                     kVersion,
-                    {std::vector(kMaxSupersededHistoryCount, GetHistoryId(kEpoch))}},
+                    {std::vector(kMaxSupersededHistoryCount, kMaxRecoveryId)}},
       .watermark = kVersion,
       .clock = {1, Time(24h * 365)},
-      .fact_epoch = kEpoch,
-      .is_uninterrupted = true};
+      .fact_epoch = kEpoch};
   constexpr size_t kFrameHeaderBytes = 3;
   EXPECT_LE(kFrameHeaderBytes + Encode(frame).size(), 576 - kIpUdpBytes - kEnvelopeBytes);
 }

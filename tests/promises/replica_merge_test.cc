@@ -48,6 +48,7 @@ TEST_F(QuorumTest, PowerLossDuringARecoveryLetsNoStaleReplicaUndoARelease) {
   for (HostId host = 1; host <= 5; ++host) LoseHost(host);
   StartHosts({0, 1, 2, 4});
   cluster->RunFor(5s);
+  ASSERT_TRUE(ApplyRecoveryId(0, RunRecoverCommand(0, /*assume_current=*/true)));
   bool has_ballot = false;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
     has_ballot |= HasFrame<WitnessOpenFrame>(

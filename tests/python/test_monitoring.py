@@ -134,8 +134,9 @@ def test_health_fails_until_a_host_without_a_quorum_is_recovered(
     store_flow(lead, senders[0], b"bytes")
     for host in (0, 2):
         cluster.kill_host(host)
-    (cluster.get_data_directory(0) / "directory_id").unlink()
-    cluster.start_host(0)
+        (cluster.get_data_directory(host) / "directory_id").unlink()
+    for host in (0, 2):
+        cluster.start_host(host)
     wait_until(lambda: "coflow recover" in fetch_page("/health")[1])
     assert fetch_page("/health")[0] == 503
     assert "\ncoflow_needs_recovery 1\n" in fetch_page("/metrics")[1]

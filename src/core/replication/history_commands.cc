@@ -6,37 +6,47 @@ namespace coflow {
 namespace {
 
 constexpr Duration kCommandPollInterval = 10ms;
-constexpr std::string_view kRemovalRemedy =
-    "move those that are lost for good to removed_host_ids, and then erase their data directories "
-    "before they ever start again";
 
-// The first recovered set records one list in each of its sides.
-constexpr size_t kMaxRegistrarListCount = 2;
-
-// Of each side of each set from which a new directory could otherwise go on. No two lists have the
-// same hosts. If there are too many, it omits those for which removed_host_ids has a quorum.
-std::vector<Registrars> ListRegistrarLists(const WitnessSearch& search,
-                                           const Membership& membership) {
+// Returns a set with the lists of registrars from which a new directory could otherwise go on, one
+// in each side, and with the directories that have responded. Returns nothing if there are more
+// lists.
+std::optional<WitnessSet> CollectRegistrars(const WitnessSearch& search) {
   std::vector<Registrars> lists;
   const auto add_list = [&](const Registrars& registrars) {
-    const auto has_same_hosts = [&](const Registrars& other) {
-      return std::ranges::is_permutation(registrars, other, {}, &Registrar::host, &Registrar::host);
-    };
-    if (!registrars.empty() && std::ranges::none_of(lists, has_same_hosts))
+    if (!registrars.empty() &&
+        std::ranges::none_of(lists, std::bind_front(HaveSameHosts, std::cref(registrars)))) {
       lists.push_back(registrars);
+    }
   };
   for (const auto& [history, set] : search.GetSets()) {
     if (search.IsSuperseded(history)) continue;
     add_list(set.current.registrars);
     if (set.next) add_list(set.next->registrars);
   }
-  if (lists.size() <= kMaxRegistrarListCount) return lists;
-  std::erase_if(lists, [&](const Registrars& registrars) {
-    return ListRegistrarsMissingForRecovery(registrars, membership,
-                                            [](const Registrar&) { return false; })
-        .empty();
-  });
-  return lists;
+  if (lists.size() > 2) return std::nullopt;
+  for (Registrars& registrars : lists) {
+    for (Registrar& registrar : registrars) {
+      if (search.HasStore(registrar.host))
+        registrar =
+            MakeRegistrar(registrar.host, search.FindResponse(registrar.host)->directory_id);
+    }
+  }
+  WitnessSet set;
+  if (!lists.empty()) set.current.registrars = lists.front();
+  if (lists.size() == 2) set.next = Voters{.registrars = lists.back()};
+  return set;
+}
+
+// The hosts that may store a set which `search` has not found.
+std::vector<HostId> ListUnseenHosts(const WitnessSearch& search, const Membership& membership) {
+  std::vector<HostId> hosts =
+      search.GetOrder().ListHosts(kVoterCount, [&](HostId host) { return !search.HasStore(host); });
+  for (const HostId host : membership.removed_hosts) {
+    if (hosts.size() == kVoterCount) break;
+    hosts.push_back(host);
+  }
+  std::ranges::sort(hosts);
+  return hosts;
 }
 
 }  // namespace
@@ -145,7 +155,7 @@ Result<> HistoryCommands::AdvanceInitialization(const WitnessSearch& search) {
 
 Result<> HistoryCommands::AdvanceSearch(const WitnessSearch& search) {
   const bool can_commit =
-      delegate_.HasCompleteTable() &&
+      delegate_.HasCompleteTable() && !group_.LacksRecoveryId(group_.GetWitnessSet()) &&
       group_.CanCommit([&](const WitnessLink& link) { return search.HasResponded(link.host); });
   if (can_commit ||
       (group_.Diagnose().state != HistoryState::kConflicting && group_.HasSearchQuorum(search))) {
@@ -154,6 +164,9 @@ Result<> HistoryCommands::AdvanceSearch(const WitnessSearch& search) {
   }
   if (!IsSearchOver(search)) return {};
   if (Result<> checked = CheckRecovery(search); !checked) return checked;
+  Result<WitnessSet> first_set = PlanFirstSet(search);
+  if (!first_set) return tl::unexpected(std::move(first_set.error()));
+  first_set_ = std::move(*first_set);
   summary_ = {.is_new_history = true,
               .is_quarantined = !assume_current_ && !delegate_.HasMerged(),
               .silent_hosts = search.ListSilentHosts()};
@@ -190,41 +203,8 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
         "run `coflow recover` again",
         host);
   }
-  // Without its own directory, this host may have found only outdated sets.
-  const Membership& membership = *services_.options.membership;
-  const std::vector<HostId> candidates = search.GetOrder().ListHosts(kRegistrarCount);
-  if (!group_.IsOwnerNamed() && !HasQuorum(Quorum::kWrite, candidates, [&](HostId other) {
-        return search.HasResponded(other);
-      })) {
-    return MakeError(
-        ErrorCode::kUnavailable,
-        "half of the first {} candidate voters of host {} must respond; start the silent hosts "
-        "(such as hosts {}), or {}",
-        candidates.size(), host, fmt::join(search.ListSilentHosts(), ", "), kRemovalRemedy);
-  }
   if (search.ChooseFirstVoters().witnesses.empty() && !services_.options.allow_single_copy)
     return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));
-  const std::vector<Registrars> lists = ListRegistrarLists(search, membership);
-  if (lists.size() > kMaxRegistrarListCount) {
-    std::vector<HostId> hosts;
-    hosts.reserve(lists.back().size());
-    for (const Registrar& registrar : lists.back()) hosts.push_back(registrar.host);
-    return MakeError(ErrorCode::kUnavailable,
-                     "the histories of host {} have {} lists of registrars, and a recovery can "
-                     "record {}; drain half of hosts {}, move them to removed_host_ids, and erase "
-                     "their data directories before they ever start again",
-                     host, lists.size(), kMaxRegistrarListCount, fmt::join(hosts, ", "));
-  }
-  for (const Registrars& registrars : lists) {
-    const std::vector<HostId> hosts = ListRegistrarsMissingForRecovery(
-        registrars, membership,
-        [&](const Registrar& registrar) { return search.HasStore(registrar.host); });
-    if (hosts.empty()) continue;
-    return MakeError(ErrorCode::kUnavailable,
-                     "more of hosts {} must record the new history of host {}; start them with a "
-                     "data directory, which may be empty, or {}",
-                     fmt::join(hosts, ", "), host, kRemovalRemedy);
-  }
   // The silent voters may have elected another daemon. A set without witnesses elects no other.
   if (delegate_.HasMerged() && !assume_current_ && !group_.GetWitnesses().empty()) {
     return MakeError(ErrorCode::kUnavailable,
@@ -233,6 +213,55 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
                      host);
   }
   return {};
+}
+
+// It lasts through a restart, and changes with the first set that has it.
+RecoveryId HistoryCommands::ComputeNewRecoveryId() const {
+  const std::array<uint64_t, 2> fields{table_.GetDirectoryId(), table_.GetWitnesses().GetHistory()};
+  return kMinRecoveryId +
+         ComputeChecksum(std::as_bytes(std::span(fields))) % (kMaxRecoveryId - kMinRecoveryId + 1);
+}
+
+bool HistoryCommands::CanTellAllRegistrars(const WitnessSearch& search,
+                                           const WitnessSet& first_set) const {
+  if (!search.CanTellRegistrars(first_set, first_set)) return false;
+  const bool has_seen_all_hosts = ListUnseenHosts(search, *services_.options.membership).empty();
+  return std::ranges::all_of(search.GetSets(), [&](const auto& entry) {
+    const auto& [history, set] = entry;
+    if (search.IsSuperseded(history)) return true;
+    // The lists of a first recovered set are those of an earlier search.
+    if (has_seen_all_hosts && !IsFirstRecoveredSet(set)) return true;
+    // No other recovery has followed a set that names this directory. A later list would be in that
+    // directory, or in more than half of those of this list; see AreNextRegistrarsRecorded.
+    const bool is_named = group_.IsOwnerNamed() && history == group_.GetWitnessSet().GetHistory() &&
+                          !group_.LacksRecoveryId(set) && !set.current.registrars.empty();
+    return (has_seen_all_hosts || is_named) && search.CanTellRegistrars(set, first_set);
+  });
+}
+
+Result<WitnessSet> HistoryCommands::PlanFirstSet(const WitnessSearch& search) const {
+  RecoveryId id = group_.GetConfiguredRecoveryId();
+  const RecoveryId new_id = ComputeNewRecoveryId();
+  if (id == new_id) return WitnessSet{.superseded = {{id}}};
+  if (std::optional<WitnessSet> set = CollectRegistrars(search);
+      set && CanTellAllRegistrars(search, *set)) {
+    if (id == 0) id = FindRecoveryId(group_.GetWitnessSet());
+    if (id != 0) set->superseded.ids = {id};
+    return *set;
+  }
+  const std::vector<HostId> hosts = ListUnseenHosts(search, *services_.options.membership);
+  const std::string remedy =
+      hosts.empty() ? ""
+                    : fmt::format(
+                          "start the silent or removed hosts (such as hosts {}) with their "
+                          "data directories, or ",
+                          fmt::join(hosts, ", "));
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "after a later disk loss, host {0} could resume an earlier history on hosts that "
+      "have missed this recovery; {1}set `recovery_id = {2}` in the entry of host {0} "
+      "in its cluster file and run `coflow reload`; then repeat this command",
+      services_.options.host, remedy, new_id);
 }
 
 bool HistoryCommands::IsTableCurrent(const WitnessSearch& search) const {
@@ -296,17 +325,15 @@ void HistoryCommands::InheritBestHistory(const WitnessSearch& search) {
 
 // The list is bounded, so the histories that still have replicas come first, and then the latest.
 void HistoryCommands::StartHistory(const WitnessSearch& search) {
-  std::vector<HistoryId> ids;
+  std::vector<HistoryId>& ids = first_set_.superseded.ids;
   const auto add_id = [&](HistoryId id) {
-    if (ids.size() < kMaxSupersededHistoryCount && std::ranges::count(ids, id) == 0)
+    if (ids.size() < kMaxSupersededHistoryCount && !IsRecoveryId(id) && !Supersedes(first_set_, id))
       ids.push_back(id);
   };
   if (group_.GetWitnessSet().Exists()) add_id(group_.GetWitnessSet().GetHistory());
   for (const auto& [id, set] : search.GetSets()) add_id(id);
   for (const auto& [id, set] : search.GetSets()) std::ranges::for_each(set.superseded.ids, add_id);
-  std::vector<Registrars> lists = ListRegistrarLists(search, *services_.options.membership);
-  lists.resize(kMaxRegistrarListCount);
-  group_.StartRecoveredHistory({std::move(ids)}, std::move(lists[0]), std::move(lists[1]));
+  group_.StartRecoveredHistory(std::exchange(first_set_, {}));
   delegate_.HandleRecoveredHistory();
   step_ = Step::kCatchingUp;
   step_time_ = services_.now;

@@ -56,6 +56,15 @@ class HistoryCommands {
   Result<> AdvanceInitialization(const WitnessSearch& search);
   Result<> AdvanceSearch(const WitnessSearch& search);
   [[nodiscard]] Result<> CheckRecovery(const WitnessSearch& search) const;
+  // A recovery_id that no set has yet.
+  [[nodiscard]] RecoveryId ComputeNewRecoveryId() const;
+  // Whether `first_set` has every list of registrars from which a new directory could go on, and
+  // half of each can store it.
+  [[nodiscard]] bool CanTellAllRegistrars(const WitnessSearch& search,
+                                          const WitnessSet& first_set) const;
+  // Returns a set with the registrars or the recovery_id that keep every later directory out of the
+  // earlier histories.
+  [[nodiscard]] Result<WitnessSet> PlanFirstSet(const WitnessSearch& search) const;
   // Whether no response contradicts the table of an incarnation that has merged.
   [[nodiscard]] bool IsTableCurrent(const WitnessSearch& search) const;
   void AdvanceReading(const WitnessSearch& search);
@@ -73,6 +82,7 @@ class HistoryCommands {
   std::vector<RecoveryCallback> refused_callbacks_;  // Of commands that came during another.
   std::optional<WitnessSearch> search_;
   std::map<HostId, ReplicaReader> readers_;
+  WitnessSet first_set_;  // From PlanFirstSet, until StartHistory.
   RecoverySummary summary_;
   Timer timer_{services_.timers, [this] { AdvanceCommand(); }};
 };

@@ -3,24 +3,15 @@
 #include <algorithm>
 
 namespace coflow {
-namespace {
 
-size_t GetRecoveryQuorumSize(const Registrars& registrars) { return (registrars.size() + 1) / 2; }
-
-std::vector<HostId> ListMissingHosts(const Registrars& registrars, RegistrarPredicate predicate) {
-  std::vector<HostId> hosts;
-  for (const Registrar& registrar : registrars) {
-    if (!predicate(registrar)) hosts.push_back(registrar.host);
-  }
-  return hosts;
+Registrar MakeRegistrar(HostId host, DirectoryId directory_id) {
+  return {host, static_cast<uint32_t>(directory_id & Registrar::kDirectoryMask)};
 }
-
-}  // namespace
 
 void AddRegistrar(Registrars& registrars, HostId host, DirectoryId directory_id) {
   if (directory_id != 0 && registrars.size() < kRegistrarCount &&
       FindRegistrar(registrars, host) == nullptr) {
-    registrars.push_back({host, static_cast<uint32_t>(directory_id & Registrar::kDirectoryMask)});
+    registrars.push_back(MakeRegistrar(host, directory_id));
   }
 }
 
@@ -33,23 +24,26 @@ bool HasDirectory(const Registrar& registrar, DirectoryId directory_id) {
   return (directory_id & Registrar::kDirectoryMask) == registrar.directory_bits;
 }
 
-std::vector<HostId> ListRegistrarsMissingForRecovery(const Registrars& registrars,
-                                                     const Membership& membership,
-                                                     RegistrarPredicate predicate) {
-  std::vector<HostId> hosts = ListMissingHosts(registrars, [&](const Registrar& registrar) {
-    return predicate(registrar) || membership.IsRemoved(registrar.host);
-  });
-  if (registrars.size() - hosts.size() >= GetRecoveryQuorumSize(registrars)) hosts.clear();
+bool HaveSameHosts(const Registrars& registrars, const Registrars& other) {
+  return std::ranges::is_permutation(registrars, other, {}, &Registrar::host, &Registrar::host);
+}
+
+std::vector<HostId> ListMissingRegistrars(Quorum quorum, const Registrars& registrars,
+                                          RegistrarPredicate predicate) {
+  std::vector<HostId> hosts;
+  for (const Registrar& registrar : registrars) {
+    if (!predicate(registrar)) hosts.push_back(registrar.host);
+  }
+  if (registrars.size() - hosts.size() >= GetQuorumSize(quorum, registrars.size())) hosts.clear();
   return hosts;
 }
 
-std::vector<HostId> ListRegistrarsMissingForTakeover(const Registrars& registrars,
-                                                     bool is_uninterrupted,
-                                                     RegistrarPredicate predicate) {
-  const size_t margin = is_uninterrupted ? 0 : 1;
-  std::vector<HostId> hosts = ListMissingHosts(registrars, predicate);
-  if (hosts.size() + margin < GetRecoveryQuorumSize(registrars)) hosts.clear();
-  return hosts;
+bool HasUnknownRegistrars(const WitnessSet& stored_set, const WitnessSet& recovered_set) {
+  const Registrars& newest = (stored_set.next ? *stored_set.next : stored_set.current).registrars;
+  return recovered_set.HasRegistrars() && !newest.empty() &&
+         !HoldsForEitherSide(recovered_set, [&](const Voters& voters) {
+           return HaveSameHosts(voters.registrars, newest);
+         });
 }
 
 }  // namespace coflow

@@ -132,7 +132,6 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
                                 services_.now < replica->contact_time +
                                                     ConvertTicks(WitnessTicks::kCoordinator) +
                                                     GetIdleDelay(*replica);
-  frame.is_uninterrupted = replica->is_uninterrupted;
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();
   frame.watermark = replica->table.GetWatermark();
@@ -154,6 +153,8 @@ bool Witness::MayVote(const Replica& replica, const WitnessOpenFrame& request) c
   if (!IsOtherHistory(replica, request))
     return request.ballot.epoch > table.GetBallot().epoch || request.ballot == table.GetBallot();
   const WitnessSet& set = table.GetWitnesses();
+  if (IsFirstRecoveredSet(request.witnesses) && HasUnknownRegistrars(set, request.witnesses))
+    return false;
   return !set.Exists() || Supersedes(request.witnesses, set.GetHistory()) ||
          (HasBackup(replica) && OverridesBackups(request.witnesses) &&
           !Supersedes(set, request.witnesses.GetHistory()));
@@ -176,7 +177,6 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   if (IsOtherHistory(replica, frame)) LeaveHistory(replica, frame.witnesses);
   replica.table.StoreVote(frame.ballot, frame.witnesses);
   RecordContact(replica, peer);
-  replica.is_uninterrupted |= frame.is_uninterrupted;
   replica.is_replaced = false;
   replica.was_discarded_without_flows |=
       !frame.needs_session && HasOwnerLeftWithoutFlows(frame.owner);

@@ -90,7 +90,6 @@ class Witness {
     Time contact_time;   // Of its last frame.
     std::optional<BootId> coordinator_boot_id;  // The sender of that frame.
     int notice_count = 0;                       // Since then.
-    bool is_uninterrupted = false;              // See WitnessStateFrame.
     Time drain_notice_time;
     std::unique_ptr<Deputy> deputy;
     Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.

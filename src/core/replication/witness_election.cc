@@ -6,6 +6,7 @@ namespace {
 
 // With ids of 24 bits, an epoch takes 8 bytes.
 constexpr HistoryId kMaxHistoryId = (1 << 24) - 1;
+static_assert(kMaxHistoryId < kMinRecoveryId);
 // Every history that a release before 0.6.0 has started has the id 0, and counts its epochs from 1.
 // From this epoch on, a set outranks those in the directories of all the others.
 constexpr int64_t kMinClockEpoch = int64_t{1} << 30;
@@ -65,7 +66,6 @@ bool WitnessGroup::FinishSearch() {
     return false;
   }
   if (set == nullptr || !HasSearchQuorum(search)) return false;
-  coordination_.is_uninterrupted = search.IsUninterrupted(set->GetHistory());
   // Until now, `coflow recover` might have needed this table.
   if (IsOwner() && !IsOwnerNamed()) {
     table_.RenewDirectoryId();
@@ -115,7 +115,9 @@ bool WitnessGroup::StartFirstHistory(const WitnessSearch& search) {
     if (!response.has_store) storeless_hosts_.insert(host);
   }
   voters.directories.push_back({coordination_.owner, table_.GetDirectoryId()});
-  CreateHistory({.current = std::move(voters)});
+  WitnessSet set{.current = std::move(voters)};
+  if (GetConfiguredRecoveryId() != 0) set.superseded.ids = {GetConfiguredRecoveryId()};
+  CreateHistory(std::move(set));
   StartElection();
   ScheduleUpdate();
   return true;
@@ -128,17 +130,12 @@ void WitnessGroup::Suspend() {
 }
 
 // The registrars discard their replicas when they store the set, so the table must be durable.
-void WitnessGroup::StartRecoveredHistory(SupersededHistories superseded, Registrars registrars,
-                                         Registrars other_registrars) {
+void WitnessGroup::StartRecoveredHistory(WitnessSet set) {
   Suspend();
-  const std::vector<HostDirectory> directories{{coordination_.owner, table_.GetDirectoryId()}};
-  std::optional<Voters> next;
-  if (!other_registrars.empty())
-    next = Voters{.directories = directories, .registrars = std::move(other_registrars)};
-  CreateHistory({.current = {.directories = directories, .registrars = std::move(registrars)},
-                 .next = std::move(next),
-                 .erased_version = kVersionBeforeFirstFact,
-                 .superseded = std::move(superseded)});
+  set.current.directories = {{coordination_.owner, table_.GetDirectoryId()}};
+  if (set.next) set.next->directories = set.current.directories;
+  set.erased_version = kVersionBeforeFirstFact;
+  CreateHistory(std::move(set));
   table_.ReplaceHistory(GetWitnessSet());
   epoch_ = GetWitnessSet().version.epoch + 1;
   own_epochs_ = {epoch_};
@@ -168,7 +165,6 @@ void WitnessGroup::EnterElectingState() {
 
 void WitnessGroup::StartElection() {
   EnterElectingState();
-  coordination_.is_uninterrupted |= IsOwner();
   Ballot& ballot = coordination_.ballot;
   ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
   for (WitnessLink& link : links_) link.Open(link.needs_session);
@@ -268,8 +264,6 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     if (IsReplacedBy(frame)) return Resign();
     AdoptSet(frame.witnesses);
   }
-  if (frame.is_uninterrupted && frame.witnesses.GetHistory() == GetWitnessSet().GetHistory())
-    coordination_.is_uninterrupted = true;
   // Any other host may have got its link only just before that coordinator was lost.
   if (frame.has_other_coordinator && !IsOwner() && IsVoter(frame.witnesses, peer)) {
     // The search may have shown that this host is no witness any more.

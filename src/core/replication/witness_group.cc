@@ -136,7 +136,6 @@ void WitnessGroup::Update() {
 
 void WitnessGroup::AdvanceChange() {
   const WitnessSet& set = GetWitnessSet();
-  coordination_.is_uninterrupted |= CanReplaceRegistrars();
   if (!set.next || can_abandon_change_) {
     if (Voters target = ChooseVoters(); target != target_) {
       target_ = std::move(target);
@@ -160,7 +159,8 @@ void WitnessGroup::AdvanceChange() {
   };
   if (!HasLinkQuorum(Quorum::kWrite, set.current, ListVoters(set.current),
                      &WitnessLink::HasStoredSet) ||
-      !HasLinkQuorum(Quorum::kWrite, *set.next, set.next->witnesses, has_stored_all)) {
+      !HasLinkQuorum(Quorum::kWrite, *set.next, set.next->witnesses, has_stored_all) ||
+      !AreNextRegistrarsRecorded()) {
     return;
   }
   if (set.next->witnesses != GetWitnesses()) {
@@ -185,6 +185,12 @@ void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
          std::max(set.erased_version, GetErasedVersion()),
          set.superseded};
   if (IsOwner()) table_.StoreVote(GetBallot(), set);
+  if (IsOwner() && set.next) {
+    coordination_.log.WaitUntilDurable(0s, [this, version = set.version] {
+      durable_joint_version_ = version;
+      ScheduleUpdate();
+    });
+  }
   for (WitnessLink& link : links_) {
     link.RequestState();
     link.MarkFillIndex();

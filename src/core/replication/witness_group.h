@@ -94,9 +94,9 @@ class WitnessGroup {
   // The owner stops coordinating, until StartRecoveredHistory.
   void Suspend();
   // The table has the facts that the new history inherits. From now on GetEpoch is of that history.
-  // A recovery quorum of `registrars`, and one of `other_registrars`, must store its first set.
-  void StartRecoveredHistory(SupersededHistories superseded, Registrars registrars,
-                             Registrars other_registrars);
+  // `set` has only the superseded histories and the registrars, half of each list of which must
+  // store it.
+  void StartRecoveredHistory(WitnessSet set);
 
   [[nodiscard]] CoordinatorState GetState() const { return state_; }
   // The voters and the hosts that may replace them, in their CandidateOrder. Witnesses have
@@ -114,6 +114,14 @@ class WitnessGroup {
   [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
   // Whether the set names the owner's table, which then has every change that the owner has made.
   [[nodiscard]] bool IsOwnerNamed() const;
+  // The recovery_id of the owner in this host's cluster file, or 0.
+  [[nodiscard]] RecoveryId GetConfiguredRecoveryId() const {
+    return services_.options.membership->GetRecoveryId(coordination_.owner);
+  }
+  // Whether the cluster file has a recovery_id that `set` lacks.
+  [[nodiscard]] bool LacksRecoveryId(const WitnessSet& set) const {
+    return GetConfiguredRecoveryId() != 0 && GetConfiguredRecoveryId() != FindRecoveryId(set);
+  }
   // Whether the set names the directory that `link` has last shown, as a witness.
   [[nodiscard]] bool IsNamedWitness(const WitnessLink& link) const;
   // Whether `response` shows a change by a daemon that has replaced this one.
@@ -166,10 +174,16 @@ class WitnessGroup {
   [[nodiscard]] bool HasCommitQuorum(LinkPredicate predicate) const;
   [[nodiscard]] bool HasVoterQuorum(const WitnessSearch& search) const;
   [[nodiscard]] bool HasBallotQuorum() const;
+  // Counts the registrars that have their recorded directories.
+  [[nodiscard]] bool HasRegistrarQuorum(Quorum quorum, const Voters& voters,
+                                        LinkPredicate predicate) const;
   [[nodiscard]] bool CanReplaceRegistrars() const;
+  // Whether a recovery on the owner's directory would learn of the registrars of the next voters.
+  [[nodiscard]] bool AreNextRegistrarsRecorded() const;
   [[nodiscard]] bool IsStalled() const;
   [[nodiscard]] HistoryStatus DescribeMissingQuorum() const;
   [[nodiscard]] std::string DescribeMissingHost(HostId host, Vote vote) const;
+  [[nodiscard]] HistoryStatus DescribeMissingRecoveryId(const WitnessSearch& search) const;
   [[nodiscard]] HistoryStatus DescribeUnconfirmedRegistrars(const WitnessSearch& search) const;
 
   // witness_election.cc has these.
@@ -234,7 +248,8 @@ class WitnessGroup {
   bool can_abandon_change_ = false;
   // This coordinator has been elected in the history or has started it.
   bool has_coordinated_ = false;
-  uint64_t durable_epoch_ = 0;  // On the owner's disk.
+  uint64_t durable_epoch_ = 0;         // On the owner's disk.
+  FactVersion durable_joint_version_;  // Of the last joint set that was synced there.
   uint64_t epoch_ = 0;
   int loss_tick_count_ = WitnessTicks::kLoss;
   uint64_t tick_count_ = 0;

@@ -84,14 +84,12 @@ void WitnessLink::AwaitResponse(Retry& retry, Duration sync_time) {
 }
 
 void WitnessLink::SendOpen() {
-  coordination_.transmitter.Post(
-      host, WitnessOpenFrame{.owner = coordination_.owner,
-                             .request_id = request_id,
-                             .ballot = coordination_.ballot,
-                             .witnesses = coordination_.witnesses,
-                             .needs_session = needs_session,
-                             .is_irreplaceable = is_irreplaceable,
-                             .is_uninterrupted = coordination_.is_uninterrupted});
+  coordination_.transmitter.Post(host, WitnessOpenFrame{.owner = coordination_.owner,
+                                                        .request_id = request_id,
+                                                        .ballot = coordination_.ballot,
+                                                        .witnesses = coordination_.witnesses,
+                                                        .needs_session = needs_session,
+                                                        .is_irreplaceable = is_irreplaceable});
 }
 
 void WitnessLink::RequestPage() {

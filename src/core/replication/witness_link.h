@@ -29,7 +29,6 @@ struct Coordination {
   const FactTable& table;
   Ballot ballot;
   WitnessSet witnesses;
-  bool is_uninterrupted = false;  // See registrars.h.
 };
 
 class WitnessLink {

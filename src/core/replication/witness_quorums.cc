@@ -166,22 +166,19 @@ bool WitnessGroup::HasVoterQuorum(const WitnessSearch& search) const {
 
 // A ballot would end the sessions of the running coordinator, so it waits until it can be elected.
 bool WitnessGroup::HasSearchQuorum(const WitnessSearch& search) const {
-  return HasVoterQuorum(search) && (!IsOwner() || IsOwnerNamed() ||
-                                    search.ListUnconfirmedRegistrars(GetWitnessSet()).empty());
+  const WitnessSet& set = GetWitnessSet();
+  if (!HasVoterQuorum(search) || (IsFirstRecoveredSet(set) && !search.CanTellRegistrars(set, set)))
+    return false;
+  return !IsOwner() || (!LacksRecoveryId(set) &&
+                        (IsOwnerNamed() || search.ListUnconfirmedRegistrars(set).empty()));
 }
 
 bool WitnessGroup::HasBallotQuorum() const {
-  const auto has_stored_set = [&](const Registrar& registrar) {
-    const WitnessLink* link = FindLink(registrar.host);
-    return link != nullptr && link->HasStoredSet();
-  };
-  const auto has_registrar_quorum = [&](const Voters& voters) {
-    return ListRegistrarsMissingForRecovery(voters.registrars, *services_.options.membership,
-                                            has_stored_set)
-        .empty();
+  const auto has_told_registrars = [&](const Voters& voters) {
+    return HasRegistrarQuorum(Quorum::kWrite, voters, &WitnessLink::HasStoredSet);
   };
   if (IsFirstRecoveredSet(GetWitnessSet()) &&
-      !HoldsForBothSides(GetWitnessSet(), has_registrar_quorum)) {
+      !HoldsForBothSides(GetWitnessSet(), has_told_registrars)) {
     return false;
   }
   return HasElectionQuorum([&](const Voters& voters, HostId host) {
@@ -189,16 +186,26 @@ bool WitnessGroup::HasBallotQuorum() const {
   });
 }
 
-bool WitnessGroup::CanReplaceRegistrars() const {
-  const auto is_responding = [&](const Registrar& registrar) {
+bool WitnessGroup::HasRegistrarQuorum(Quorum quorum, const Voters& voters,
+                                      LinkPredicate predicate) const {
+  const auto has_voted = [&](const Registrar& registrar) {
     const WitnessLink* link = FindLink(registrar.host);
-    return link != nullptr && link->has_voted && !IsLost(*link) &&
-           HasDirectory(registrar, link->directory_id);
+    return link != nullptr && link->has_voted && HasDirectory(registrar, link->directory_id) &&
+           predicate(*link);
   };
-  return IsOwner() ||
-         ListRegistrarsMissingForTakeover(GetWitnessSet().current.registrars,
-                                          coordination_.is_uninterrupted, is_responding)
-             .empty();
+  return ListMissingRegistrars(quorum, voters.registrars, has_voted).empty();
+}
+
+bool WitnessGroup::CanReplaceRegistrars() const {
+  return IsOwner() || HasRegistrarQuorum(Quorum::kRead, GetWitnessSet().current,
+                                         [&](const WitnessLink& link) { return !IsLost(link); });
+}
+
+bool WitnessGroup::AreNextRegistrarsRecorded() const {
+  const WitnessSet& set = GetWitnessSet();
+  return !set.next || set.next->registrars == set.current.registrars ||
+         durable_joint_version_ == set.version ||
+         HasRegistrarQuorum(Quorum::kRead, set.current, &WitnessLink::HasStoredSet);
 }
 
 bool WitnessGroup::CanCommit(LinkPredicate is_running) const {
@@ -253,8 +260,11 @@ HistoryStatus WitnessGroup::Diagnose() const {
   const bool is_searching = state_ == CoordinatorState::kSearching;
   if (is_searching ? !search_ : state_ == CoordinatorState::kElecting && HasBallotQuorum())
     return {HistoryState::kStarting, {}, fmt::format("host {} waits for its disk", owner)};
-  if (is_searching && search_ && GetWitnessSet().Exists() && HasVoterQuorum(*search_))
-    return DescribeUnconfirmedRegistrars(*search_);
+  if (is_searching && search_ && GetWitnessSet().Exists()) {
+    if (LacksRecoveryId(GetWitnessSet())) return DescribeMissingRecoveryId(*search_);
+    if (HasVoterQuorum(*search_) && !IsFirstRecoveredSet(GetWitnessSet()))
+      return DescribeUnconfirmedRegistrars(*search_);
+  }
   if (GetWitnessSet().Exists() || !search_) return DescribeMissingQuorum();
   if (search_->HasAllResponses())
     return {HistoryState::kNeedsSecondHost, {}, DescribeSingleCopy(owner)};
@@ -272,6 +282,18 @@ std::string WitnessGroup::DescribeMissingHost(HostId host, Vote vote) const {
                      : !services_.options.membership->Contains(host) ? "is not in the cluster file"
                      : storeless_hosts_.contains(host) ? "runs without its data directory"
                                                        : "does not respond");
+}
+
+HistoryStatus WitnessGroup::DescribeMissingRecoveryId(const WitnessSearch& search) const {
+  const std::vector<HostId> hosts = search.ListSilentHosts();
+  const std::string remedy =
+      hosts.empty()
+          ? ""
+          : fmt::format("start the silent hosts (such as hosts {}), or ", fmt::join(hosts, ", "));
+  return {HistoryState::kNeedsRecovery, hosts,
+          fmt::format("host {0} has found no history with the recovery_id {1} of its cluster file; "
+                      "{2}run `coflow recover` on host {0}",
+                      coordination_.owner, GetConfiguredRecoveryId(), remedy)};
 }
 
 HistoryStatus WitnessGroup::DescribeUnconfirmedRegistrars(const WitnessSearch& search) const {
@@ -315,6 +337,8 @@ HistoryStatus WitnessGroup::DescribeMissingQuorum() const {
   }
   if (GetWitnesses().empty() && !IsOwnerNamed())
     causes.emplace_back("the only copy of its facts was in another data directory");
+  if (causes.empty() && IsFirstRecoveredSet(set) && state_ != CoordinatorState::kElected)
+    causes.emplace_back("too few of its registrars have stored its recovered history");
   if (causes.empty())
     return {HistoryState::kStarting, {}, fmt::format("host {} is starting", coordination_.owner)};
   return {HistoryState::kNeedsRecovery, hosts,

@@ -201,25 +201,31 @@ Voters WitnessSearch::ChooseFirstVoters() const {
   return voters;
 }
 
-std::vector<HostId> WitnessSearch::ListUnconfirmedRegistrars(const WitnessSet& set) const {
-  const auto is_unchanged = [&](const Registrar& registrar) {
-    return HasStore(registrar.host) &&
-           HasDirectory(registrar, FindResponse(registrar.host)->directory_id);
+bool WitnessSearch::IsUnchanged(const Registrar& registrar) const {
+  return HasStore(registrar.host) &&
+         HasDirectory(registrar, FindResponse(registrar.host)->directory_id);
+}
+
+bool WitnessSearch::CanTellRegistrars(const WitnessSet& set,
+                                      const WitnessSet& recovered_set) const {
+  const auto can_be_told = [&](const Registrar& registrar) {
+    return IsUnchanged(registrar) &&
+           !HasUnknownRegistrars(FindResponse(registrar.host)->witnesses, recovered_set);
   };
-  const bool is_uninterrupted = IsUninterrupted(set.GetHistory());
+  return HoldsForBothSides(set, [&](const Voters& voters) {
+    return ListMissingRegistrars(Quorum::kWrite, voters.registrars, can_be_told).empty();
+  });
+}
+
+std::vector<HostId> WitnessSearch::ListUnconfirmedRegistrars(const WitnessSet& set) const {
+  const auto is_unchanged = std::bind_front(&WitnessSearch::IsUnchanged, this);
   // A recovery that knew a joint set has told a quorum of each side, but it may have known only the
   // earlier set, or only the final one.
   std::vector<HostId> hosts =
-      ListRegistrarsMissingForTakeover(set.current.registrars, is_uninterrupted, is_unchanged);
-  return hosts.empty() && set.next ? ListRegistrarsMissingForTakeover(
-                                         set.next->registrars, is_uninterrupted, is_unchanged)
-                                   : hosts;
-}
-
-bool WitnessSearch::IsUninterrupted(HistoryId history) const {
-  return std::ranges::any_of(responses_, [&](const auto& entry) {
-    return entry.second.is_uninterrupted && entry.second.witnesses.GetHistory() == history;
-  });
+      ListMissingRegistrars(Quorum::kRead, set.current.registrars, is_unchanged);
+  return hosts.empty() && set.next
+             ? ListMissingRegistrars(Quorum::kRead, set.next->registrars, is_unchanged)
+             : hosts;
 }
 
 bool WitnessSearch::IsSuperseded(HistoryId history) const {

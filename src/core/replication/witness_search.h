@@ -56,8 +56,10 @@ class WitnessSearch {
   // Voters for a first set: the first hosts that have responded with a store.
   [[nodiscard]] Voters ChooseFirstVoters() const;
 
-  // Whether a response of `history` has WitnessStateFrame::is_uninterrupted.
-  [[nodiscard]] bool IsUninterrupted(HistoryId history) const;
+  // Whether half of each list of `set` have responded with their recorded directories, and would
+  // store `recovered_set`.
+  [[nodiscard]] bool CanTellRegistrars(const WitnessSet& set,
+                                       const WitnessSet& recovered_set) const;
   // The registrars that may know of a recovery from `set`, unless the others rule one out.
   [[nodiscard]] std::vector<HostId> ListUnconfirmedRegistrars(const WitnessSet& set) const;
 
@@ -74,6 +76,8 @@ class WitnessSearch {
     Time retry_time;
   };
 
+  // Whether `registrar` has responded with its recorded directory.
+  [[nodiscard]] bool IsUnchanged(const Registrar& registrar) const;
   void AddSet(const WitnessSet& set, bool is_backup);
   [[nodiscard]] bool IsPending(HostId host) const {
     return queries_.contains(host) || silent_times_.contains(host);

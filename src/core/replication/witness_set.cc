@@ -9,10 +9,14 @@ Duration GetWitnessTickInterval(const NodeOptions& options) {
   return std::max(kMinTickInterval, options.host_loss_timeout / WitnessTicks::kHostLossTimeout);
 }
 
+size_t GetQuorumSize(Quorum quorum, size_t host_count) {
+  return quorum == Quorum::kWrite ? (host_count + 1) / 2 : host_count / 2 + 1;
+}
+
 bool HasQuorum(Quorum quorum, std::span<const HostId> hosts,
                absl::FunctionRef<bool(HostId)> has_voted) {
-  const size_t size = quorum == Quorum::kWrite ? (hosts.size() + 1) / 2 : hosts.size() / 2 + 1;
-  return static_cast<size_t>(std::ranges::count_if(hosts, has_voted)) >= size;
+  return static_cast<size_t>(std::ranges::count_if(hosts, has_voted)) >=
+         GetQuorumSize(quorum, hosts.size());
 }
 
 bool HasQuorum(Quorum quorum, std::span<const HostId> hosts, VoteFunction get_vote,
@@ -88,6 +92,11 @@ bool Supersedes(const WitnessSet& set, HistoryId history) {
   return std::ranges::count(set.superseded.ids, history) > 0;
 }
 
+RecoveryId FindRecoveryId(const WitnessSet& set) {
+  const auto found = std::ranges::find_if(set.superseded.ids, IsRecoveryId);
+  return found == set.superseded.ids.end() ? 0 : *found;
+}
+
 bool IsBackup(const WitnessSet& stored_set, HostId host, DirectoryId directory_id) {
   return FindDirectoryId(stored_set.current, host) != 0 &&
          HoldsForBothSides(stored_set, [&](const Voters& voters) {
@@ -96,7 +105,7 @@ bool IsBackup(const WitnessSet& stored_set, HostId host, DirectoryId directory_i
 }
 
 bool IsFirstRecoveredSet(const WitnessSet& set) {
-  return !set.superseded.ids.empty() && set.version.sequence == 0;
+  return !std::ranges::all_of(set.superseded.ids, IsRecoveryId) && set.version.sequence == 0;
 }
 
 }  // namespace coflow

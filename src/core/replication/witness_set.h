@@ -33,7 +33,8 @@ Duration GetWitnessTickInterval(const NodeOptions& options);
 
 enum class Quorum : uint8_t { kWrite, kRead };
 
-// A write quorum is at least half of `hosts`, and a read quorum more than half.
+// A write quorum is at least half of the hosts, and a read quorum more than half.
+size_t GetQuorumSize(Quorum quorum, size_t host_count);
 bool HasQuorum(Quorum quorum, std::span<const HostId> hosts,
                absl::FunctionRef<bool(HostId)> has_voted);
 
@@ -86,6 +87,9 @@ bool HoldsForEitherSide(const WitnessSet& set, absl::FunctionRef<bool(const Vote
 bool IsNewerSet(const WitnessSet& set, const WitnessSet& other);
 // Whether a replica of `history` is obsolete for good, given that `set` exists.
 bool Supersedes(const WitnessSet& set, HistoryId history);
+inline bool IsRecoveryId(HistoryId id) { return id >= kMinRecoveryId; }
+// 0 unless `set` lists one.
+RecoveryId FindRecoveryId(const WitnessSet& set);
 // Whether the set that `host` stores names another directory of that host than `directory_id`. Its
 // replica is then a backup, and has no vote.
 bool IsBackup(const WitnessSet& stored_set, HostId host, DirectoryId directory_id);

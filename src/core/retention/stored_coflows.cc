@@ -190,9 +190,11 @@ void StoredCoflows::HandleCaughtUp() {
 
 HistoryStatus StoredCoflows::GetHistoryStatus() const {
   HistoryStatus status = facts_.GetHistoryStatus();
-  const Voters& voters = facts_.GetWitnessGroup().GetWitnessSet().current;
-  status.witnesses = voters.witnesses;
-  status.spares = voters.spares;
+  const WitnessGroup& group = facts_.GetWitnessGroup();
+  status.witnesses = group.GetWitnesses();
+  status.spares = group.GetWitnessSet().current.spares;
+  status.recovery_id = FindRecoveryId(group.GetWitnessSet());
+  status.configured_recovery_id = group.GetConfiguredRecoveryId();
   return status;
 }
 

@@ -21,6 +21,7 @@ from typing import Any
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from field.support import SetupError, run_reproduction  # noqa: E402
+from recovery_ids import RecoveryIds  # noqa: E402
 
 
 def get_build_directory() -> Path:
@@ -63,6 +64,7 @@ class Fleet:
         self.directory = Path(tempfile.mkdtemp(prefix="fleet-"))
         self.hosts = list(hosts)
         self.removed_hosts: list[int] = []
+        self.recovery_ids = RecoveryIds()
         self.get_rack, self.get_zone, self.has_labels = get_rack, get_zone, has_labels
         self.daemons: dict[int, subprocess.Popen] = {}
         self.clients: dict[int, Any] = {}
@@ -98,6 +100,7 @@ class Fleet:
                 f'address = "{self.get_address(host)}:18000"',
                 f'data_directory = "data{host}"',
                 f'socket_path = "{host}.sock"',
+                self.recovery_ids.format_key(host),
             ]
             for key, get_domain in (("rack", self.get_rack), ("zone", self.get_zone)):
                 if self.has_labels and get_domain:
@@ -196,6 +199,11 @@ class Fleet:
             if metrics["history"]["state"] != "needs_recovery":
                 return False
             result = await self.run_cli(host, "recover", *flags)
+            if self.recovery_ids.apply_request(
+                host, result.stderr, self.directory / "cluster.toml"
+            ):
+                await self.run_cli(host, "reload")
+                result = await self.run_cli(host, "recover", *flags)
             log_step(f"{metrics['history']['message']}\n{(result.stdout + result.stderr).strip()}")
             return True
 

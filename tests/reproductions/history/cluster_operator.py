@@ -64,6 +64,8 @@ class Operator:
         )
         if state and "restart it" in output:
             await self.run_remedy(host, "restart", state=state)
+        if state and await self.cluster.apply_recovery_id(host, output):
+            return await self.run_remedy(host, name, *flags, state=state)
         return exit_status
 
     async def repair_cluster(self, timeout: float) -> dict[int, Any]:

@@ -3,8 +3,8 @@
 
 Four of nine hosts stop, and host 0 removes them from its witness set. Host 0 loses its disk, and only
 those four respond to `coflow recover`. Its job releases a flow. Host 0 loses its disk again, and only
-the other four respond. The Read must fail. No host is in removed_host_ids, and the cluster file never
-changes. --control keeps the first four running at the end.
+the other four respond. The Read must fail. No host is in removed_host_ids, and the cluster file changes
+only as the error of `recover` requests. --control keeps the first four running at the end.
 """
 
 import argparse
@@ -42,11 +42,7 @@ async def run_scenario(cluster: support.Cluster, options: argparse.Namespace) ->
     await asyncio.sleep(10)  # No gauge shows the registrars, which change within host_loss_timeout.
 
     await switch_hosts(cluster, current_hosts, former_hosts)
-    exit_status, output = await recover_host(cluster)
-    print(f"recover: {output}")
-    if exit_status != 0 and "start the" in output:
-        return []
-    support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
+    await recover_host(cluster)
     support.require("error" not in await coflow.start_call(0, "release"), "release failed")
 
     await switch_hosts(cluster, [] if options.control else former_hosts, [*current_hosts, 0])

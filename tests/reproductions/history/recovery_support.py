@@ -32,11 +32,16 @@ async def wait_for_startup(cluster: support.Cluster, host: int) -> None:
         await asyncio.sleep(0.2)
 
 
-async def recover_host(cluster: support.Cluster, **settings: list[int]) -> tuple[int, str]:
+async def recover_host(cluster: support.Cluster, **settings: list[int]) -> bool:
+    """Restarts and recovers host 0. Returns whether that has needed a recovery_id."""
     cluster.write_cluster_file(**settings)
     await cluster.restart_node(0)
     await wait_for_startup(cluster, 0)
-    return await cluster.run_command("recover", host=0)
+    exit_status, output = await cluster.run_recover(0)
+    support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
+    needs_recovery_id = 0 in cluster.recovery_ids.ids
+    print(f"recover needs a recovery_id: {needs_recovery_id}")
+    return needs_recovery_id
 
 
 def partition_hosts(cluster: support.Cluster, hosts: list[int]) -> None:

@@ -2,9 +2,9 @@
 """K1003: a release that has returned survives the return of hosts from removed_host_ids.
 
 Four of six hosts are stopped or partitioned. The operator lists them in removed_host_ids and
-recovers host 0, whose job then releases a flow. Host 0 loses its disk, and the only other host that
-knows of the recovery stops. The four are listed again, and return with their directories. The Read
-must fail. --control keeps that other host running.
+recovers host 0, with the recovery_id that the command requests. Its job then releases a flow. Host 0
+loses its disk, and the only other host that knows of the recovery stops. The four are listed again,
+and return with their directories. The Read must fail. --control keeps that other host running.
 """
 
 import argparse
@@ -29,10 +29,7 @@ async def run_case(cluster: support.Cluster, fault: str, is_control: bool) -> li
     partition_hosts(cluster, removed_hosts)
     for host in stopped_hosts:
         await cluster.stop_node(host)
-    exit_status, output = await recover_host(
-        cluster, omitted_hosts=removed_hosts, removed_host_ids=removed_hosts
-    )
-    support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
+    await recover_host(cluster, omitted_hosts=removed_hosts, removed_host_ids=removed_hosts)
     support.require("error" not in await coflow.start_call(0, "release"), "release failed")
 
     await cluster.stop_node(0)

@@ -6,8 +6,8 @@ a flow. Host 0 loses its disk, and the old voters return without knowing of the 
 must fail with a remedy, and must not deliver the flow after that remedy either. The hosts that know
 of the recovery are by then:
 
-  down      of five hosts. `recover` must refuse while the old voters are only missing from the
-            cluster file. If they are stopped, the operator then lists them in removed_host_ids
+  down      of five hosts. The old voters are missing from the cluster file, and `recover` must
+            refuse until that has a recovery_id. With nine hosts it must need none
   removed   of nine hosts, from the cluster file
   emptied   of nine hosts
 
@@ -39,16 +39,11 @@ async def run_case(cluster: support.Cluster, order: str, fault: str, is_control:
     partition_hosts(cluster, old_voters)
     for host in old_voters if fault == "stopped" else []:
         await cluster.stop_node(host)
-    settings = {}
-    if order == "down":
-        exit_status, output = await recover_host(cluster, omitted_hosts=old_voters)
-        if exit_status == 0 or "removed_host_ids" not in output:
-            return [f"{order}, {fault}: recover without most registrars: {output}"]
-        if fault == "partitioned":
-            return []
-        settings = {"omitted_hosts": old_voters, "removed_host_ids": old_voters}
-    exit_status, output = await recover_host(cluster, **settings)
-    support.require(exit_status == 0 and "new history" in output, f"recover: {output}")
+    needs_recovery_id = await recover_host(
+        cluster, omitted_hosts=old_voters if order == "down" else []
+    )
+    if needs_recovery_id != (order == "down"):
+        return [f"{order}, {fault}: recover needs a recovery_id: {needs_recovery_id}"]
     support.require("error" not in await coflow.start_call(0, "release"), "release failed")
 
     await cluster.stop_node(0)

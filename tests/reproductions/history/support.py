@@ -16,6 +16,10 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+from recovery_ids import RecoveryIds  # noqa: E402
+
 BASE_PORT = 20000
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -248,6 +252,7 @@ class Cluster:
         self.writes_stamps = self.uses_loop_devices = False
         self.has_separate_disks = False  # If set, each host has a tmpfs of its own.
         self.daemon_paths, self.cluster_files = {}, {}  # By host, where they differ.
+        self.recovery_ids = RecoveryIds()
         self.trial_daemons = set()  # Their starter judges their exit.
         self.crashes, self.has_lost_disk = [], False
 
@@ -311,6 +316,7 @@ class Cluster:
                 f"id = {host}",
                 f'name = "host{host}"',
                 f'address = "127.0.0.1:{BASE_PORT + host}"',
+                self.recovery_ids.format_key(host),
             ]
         temporary_file = self.cluster_file.with_suffix(".new")
         temporary_file.write_text("\n".join(lines) + "\n")
@@ -491,6 +497,22 @@ class Cluster:
         history = json.loads(output).get("history", {}) if exit_status == 0 else {}
         return history.get("witnesses", []) + history.get("spares", [])
 
+    async def apply_recovery_id(self, host: int, output: str) -> bool:
+        """Sets the recovery_id that `output` of `coflow recover` requests, and returns whether."""
+        if not self.recovery_ids.apply_request(host, output, self.cluster_file):
+            return False
+        if host in self.cluster_files:
+            self.recovery_ids.apply_request(host, output, self.cluster_files[host])
+        await self.run_command("reload", host=host)
+        return True
+
+    async def run_recover(self, host: int, *flags: str) -> tuple[int, str]:
+        """Runs `coflow recover`, and repeats it with the recovery_id that its error requests."""
+        result = await self.run_command("recover", *flags, host=host)
+        if await self.apply_recovery_id(host, result[1]):
+            result = await self.run_command("recover", *flags, host=host)
+        return result
+
     async def recover_hosts(self, *flags, hosts=None):
         """Runs `coflow recover` on each host that asks for it, until all are ready."""
         end_time, outputs = time.monotonic() + 60, {}
@@ -500,7 +522,7 @@ class Cluster:
                 return print("recovered hosts:", list(outputs))
             require(time.monotonic() < end_time, f"the hosts are {states} after recover: {outputs}")
             for host in [host for host, state in states.items() if state == "needs_recovery"]:
-                outputs[host] = await self.run_command("recover", *flags, host=host)
+                outputs[host] = await self.run_recover(host, *flags)
                 if "restart it" in outputs[host][1]:
                     await self.restart_node(host)
             await asyncio.sleep(0.3)

@@ -3,7 +3,7 @@
 
 Six hosts are drained in turn and stopped. All but the last one start again, with intact disks. A
 finished drain has left every witness set, so the hosts may ask for `coflow recover`, and that for
-the removal of the last host. After those, their
+a recovery_id. After those, their
 flows must be readable and new coflows must complete. With --control, the hosts are stopped without a
 drain, as docs/operations.md says, and no command may be needed.
 """
@@ -32,12 +32,6 @@ def check_restart_after_drain(cluster, options):
         cluster.start_host(host)
     if not options.control:
         wait_until(lambda: "starting" not in map(cluster.get_history_state, HOSTS[:-1]), 60)
-        results = [cluster.run_command(host, "recover", "--assume-current") for host in HOSTS[:-1]]
-        if any("removed_host_ids" in result.stderr for result in results):
-            print(f"host {HOSTS[-1]} is the only registrar of a host, and is declared removed")
-            for host in HOSTS[:-1]:
-                cluster.write_cluster_file(host, HOSTS[:-1], f"removed_host_ids = [{HOSTS[-1]}]")
-                cluster.reload_host(host)
         cluster.recover_hosts("--assume-current")
     wait_until(lambda: not cluster.get_nonzero_gauges(("catching_up",)), 60, 1)
     print("catching_up:", cluster.get_nonzero_gauges(("catching_up",)))

@@ -68,7 +68,7 @@ class MixedCluster:
         self.cluster.stop_host(0)
         self.cluster.erase_data_directory(0)
         self.start_host(0)
-        result = self.cluster.run_command(0, "recover", "--assume-current")
+        result = self.cluster.run_recover(0, "--assume-current")
         require_condition(result.returncode == 0, f"recover: {result.stderr}")
         self.start_host(2)
         self.require_repair()
@@ -95,6 +95,7 @@ def check_cluster(cluster, options, hosts: range) -> str | None:
     for host in hosts:
         cluster.stop_host(host)
         cluster.erase_data_directory(host)
+    cluster.recovery_ids.ids.clear()
     return None
 
 

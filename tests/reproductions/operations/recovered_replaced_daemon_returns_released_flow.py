@@ -57,7 +57,7 @@ def check_read(cluster, options) -> str | None:
         for host in (RECEIVER, spare):
             cluster.reload_host(host, (RECEIVER, spare))
         flags = ["--assume-current"] if options.control else []
-        recovery = cluster.run_command(RECEIVER, "recover", *flags)
+        recovery = cluster.run_recover(RECEIVER, *flags)
         print("recover:", recovery.stdout + recovery.stderr)
         if recovery.returncode != 0:
             require_condition("restart it" in recovery.stderr, "the refusal names no remedy")

@@ -13,6 +13,10 @@ import time
 import traceback
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+from recovery_ids import RecoveryIds  # noqa: E402
+
 EXIT_HOLDS, EXIT_BROKEN, EXIT_ERROR = 0, 1, 2
 REPAIR_GAUGES = ("unrepaired_flows", "lagging_witnesses", "catching_up")
 FIRST_PORT = 27000
@@ -61,6 +65,7 @@ class Cluster:
         self.directory_names = {}  # Overrides the name of a host's directory.
         self.name_prefix = "h"  # Of the hosts' names in the cluster file.
         self.ports = {}  # Overrides FIRST_PORT + host.
+        self.recovery_ids = RecoveryIds()
         self.key_path = self.directory / "cluster.key"
         self.run_key_command("generate")
 
@@ -90,6 +95,7 @@ class Cluster:
             text += (
                 f'[[hosts]]\nid = {listed}\nname = "{self.name_prefix}{listed}"\n'
                 f'address = "127.0.0.1:{self.ports.get(listed, FIRST_PORT + listed)}"\n'
+                f"{self.recovery_ids.format_key(listed) if listed == host else ''}\n"
             )
         self.get_path(host, "cluster.toml").write_text(text)
         if not self.get_path(host, "cluster.key").exists():
@@ -177,6 +183,17 @@ class Cluster:
     def get_history_state(self, host: int) -> str:
         return json.loads(self.run_command(host, "metrics", "--json").stdout)["history"]["state"]
 
+    def run_recover(self, host: int, *flags: str) -> subprocess.CompletedProcess:
+        """Runs `coflow recover`, and repeats it with the recovery_id that its error requests."""
+        result = self.run_command(host, "recover", *flags)
+        if self.recovery_ids.apply_request(
+            host, result.stderr, self.get_path(host, "cluster.toml")
+        ):
+            print(f"host {host} needs a recovery_id")
+            self.reload_host(host)
+            result = self.run_command(host, "recover", *flags)
+        return result
+
     def recover_hosts(self, *flags: str, hosts=None) -> list[int]:
         """Runs `coflow recover` on each host that asks for it, until all are ready. Returns those."""
         hosts, recovered_hosts, errors = list(hosts or self.processes), [], {}
@@ -184,7 +201,7 @@ class Cluster:
         def recover_waiting_hosts() -> bool:
             states = {host: self.get_history_state(host) for host in hosts}
             for host in [host for host in hosts if states[host] == "needs_recovery"]:
-                result = self.run_command(host, "recover", *flags)
+                result = self.run_recover(host, *flags)
                 errors[host] = result.stderr
                 if "restart it" in result.stderr:
                     self.restart_host(host)
