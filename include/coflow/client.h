@@ -171,18 +171,27 @@ class Client {
   void RunAt(Time time, std::function<void()> callback);
 
   // Registers `handler` for the requests to `service` on this host, until StopServing or the
-  // client's destruction. The registration is renewed after a daemon restart. All
-  // registrations of one user for `service` on a host share its requests. Unlike a callback, the
-  // handler may block and may call the blocking methods, and it can run at the same time as
-  // callbacks. An exception from the handler fails the request.
+  // client's destruction. The registration is renewed after a daemon restart. With shard ids, the
+  // result arrives once other hosts can find them. One user's registrations for `service` on a host
+  // that have neither ids nor a version share its requests. Unlike a callback, the handler may
+  // block and may call the blocking methods, and it can run at the same time as callbacks. An
+  // exception from the handler fails the request.
   Result<> Serve(std::string service, ServiceHandler handler, ServeOptions options = {});
   void ServeAsync(std::string service, ServiceHandler handler, ServeOptions options,
                   Callback<> on_result);
+  // Changes the shard ids, the version or the weight of this client's registration for `service`.
+  // The result arrives once other hosts know the change, and the requests for the shards or the
+  // version that it removes are answered, or ClientOptions::drain_timeout has passed.
+  Result<> UpdateService(std::string_view service, ServiceUpdate update);
+  void UpdateServiceAsync(std::string_view service, ServiceUpdate update, Callback<> on_result);
   // Stops `service` gracefully: new requests go to its other registrations and replicas, and the
   // running ones are answered. Those that remain after `timeout`, by default
   // ClientOptions::drain_timeout, are cancelled. Unless it is called from a callback or a handler,
   // it waits for the answers and for the running handlers.
   void StopServing(std::string_view service, std::optional<Duration> timeout = std::nullopt);
+  // The same for only the registrations that have `version`.
+  void StopServingVersion(std::string_view service, std::string_view version,
+                          std::optional<Duration> timeout = std::nullopt);
 
   // Sends a request to each shard, calls `on_reply` for each shard's result as it arrives, and
   // returns the final update, which is complete or missed. An error means that the gather was

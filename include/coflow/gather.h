@@ -1,7 +1,8 @@
 // The values of a gather: one call that sends a request to many shards and collects their replies
 // before a deadline. Client::Serve answers requests and Client::Gather makes them; see client.h.
 //
-// A shard is one part of the job's data, and its replicas are the hosts that can answer for it. A
+// A shard is one part of the job's data, and its replicas are the hosts that can answer for it.
+// Processes declare the ids of their shards and their version, and a caller names the ids. A
 // request can run on several replicas, or again after a restart, so handlers must be idempotent.
 // The caller gets at most one result for each shard. Nothing is written to disk.
 #pragma once
@@ -18,6 +19,7 @@ namespace coflow {
 
 // A value past one of these limits fails with kInvalidArgument.
 inline constexpr size_t kMaxServiceNameBytes = 64;
+inline constexpr size_t kMaxVersionBytes = 64;
 inline constexpr size_t kMaxShardCount = 16'384;
 inline constexpr size_t kMaxReplicaCount = 8;
 inline constexpr size_t kMaxRequestBytes = 1 << 20;       // With its metadata and shard ids.
@@ -31,6 +33,10 @@ inline constexpr size_t kMaxConcurrency = 65'536;
 inline constexpr Duration kMaxGatherTimeout = std::chrono::seconds(60);
 // A handler's error message is truncated to this size.
 inline constexpr size_t kMaxShardErrorBytes = 512;
+
+// The version of a registration that serves all versions, such as an aggregator without an index.
+inline constexpr const char* kAnyVersion = "*";
+inline constexpr uint32_t kDefaultVersionWeight = 100;
 
 // Key-value pairs that accompany a request, such as a W3C traceparent. They keep their order, and a
 // key may repeat. A key must not be empty; otherwise keys and values are arbitrary bytes.
@@ -78,10 +84,13 @@ class Request {
   explicit Request(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
   [[nodiscard]] const Buffer& GetPayload() const;
-  // The index of the requested shard in the caller's `shards`.
+  // The index of the requested shard in the caller's `shard_ids` or `shards`.
   [[nodiscard]] uint32_t GetShardIndex() const;
   // The id that the caller chose for the shard, or else its index; see GatherOptions::shard_ids.
   [[nodiscard]] uint64_t GetShardId() const;
+  // The version that the registration had when the node gave it this request. For kAnyVersion, that
+  // of the caller, which is empty if none has been chosen.
+  [[nodiscard]] const std::string& GetVersion() const;
   [[nodiscard]] const Metadata& GetMetadata() const;
   // The first value of `key`. It stays valid while the request lives.
   [[nodiscard]] std::optional<std::string_view> FindMetadata(std::string_view key) const;
@@ -126,6 +135,21 @@ struct ServeOptions {
   // workers are the `thread_count` threads, and a handler frees its worker when it answers or
   // returns.
   uint32_t concurrency = 0;
+  // The shards that this registration serves. Without them it gets only calls by host. With them or
+  // a `version` it has its own queue, and gets no call for another shard or version.
+  std::vector<uint64_t> shard_ids;
+  std::string version;
+  // Gathers that name no version choose one in proportion to the mean weight of its registrations.
+  uint32_t weight = kDefaultVersionWeight;
+};
+
+// A change of a registration that has shard ids or a version. An absent value stays as it is.
+struct ServiceUpdate {
+  std::optional<std::vector<uint64_t>> shard_ids;  // Replaces the whole list, and may be empty.
+  std::optional<std::string> version;
+  std::optional<uint32_t> weight;
+  // Selects the registration, if the client has several for the service.
+  std::optional<std::string> current_version;
 };
 
 struct GatherOptions {
@@ -133,7 +157,7 @@ struct GatherOptions {
   Buffer request;  // Sent to every shard. It must be empty if `shard_requests` is not.
   // Counts from the call of Gather. With a `parent` it may be zero.
   Duration timeout{};
-  // The replicas of each shard, which take turns.
+  // For a gather by host: the replicas of each shard, which take turns. Empty for a gather by id.
   std::vector<std::vector<HostId>> shards;
   std::vector<Buffer> shard_requests;  // Empty, or one request for each shard.
   // If nonzero and less than the shard count, the gather stops after this many replies, not
@@ -156,9 +180,14 @@ struct GatherOptions {
   uint32_t required_reply_count = 0;
   // Reaches every handler. A nested gather also inherits its parent's pairs with other keys.
   Metadata metadata;
-  // Empty, or one id for each shard, by which a handler that serves several shards can tell them
-  // apart in every gather. Without it, a nested gather inherits an id that its parent was given.
+  // The shards to ask. The node finds their replicas, and a shard that has none gets kNotFound.
+  // Beside `shards` it is optional; without it, a nested gather inherits the id of its parent.
   std::vector<uint64_t> shard_ids;
+  // Only registrations of this version answer. Without it, a gather by id takes the version of its
+  // tree, or else chooses one that covers every shard; GatherUpdate::version reports it.
+  std::optional<std::string> version;
+  // For a gather by id: a healthy replica on one of these hosts is asked first.
+  std::vector<HostId> preferred_hosts;
 };
 
 // The result of one shard: its verified reply, or the error of the last replica that was tried.
@@ -183,6 +212,9 @@ struct GatherUpdate {
   uint32_t reply_count = 0;  // The replies delivered so far, not counting errors.
   // If the status is missed: the indexes of the shards that failed or have no result, ascending.
   std::vector<uint32_t> absent_shards;
+  // In the final update: the version of all replies, and of the gathers that were nested in them.
+  // A later phase of the query passes it as GatherOptions::version.
+  std::string version;
 };
 
 // Refers to a gather that GatherAsync started. Destroying the handle leaves the gather running.

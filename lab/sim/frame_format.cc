@@ -27,6 +27,7 @@ class TextEncoder {
   void Put(const Duration& field) { text_ += fmt::format("{}us", field.count() / 1000); }
   void Put(const Time& field) { Put(field.time_since_epoch()); }
   void Put(const Bytes& field) { text_ += fmt::format("{}B", field.size()); }
+  void Put(const std::string& field) { text_ += fmt::format("{:?}", field); }
   void Put(const CoflowSpec& field) { text_ += fmt::format("spec:{}", field.id); }
   void Put(const Outcome& field) {
     text_ += fmt::format(

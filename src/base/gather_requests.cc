@@ -1,5 +1,7 @@
 #include "base/gather_requests.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/error.h"
 
 namespace coflow {
@@ -29,6 +31,40 @@ Result<> ValidateShards(const std::vector<ReplicaList>& shards) {
     }
   }
   return ValidateRange("the size of shards", shards.size(), 1, kMaxShardCount);
+}
+
+Result<> ValidateVersion(std::string_view version) {
+  if (version.size() > kMaxVersionBytes)
+    return ValidateRange("the size of version", version.size(), 0, kMaxVersionBytes);
+  if (std::ranges::all_of(version, absl::ascii_isgraph)) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "version must be printable ASCII without spaces, got {:?}", version);
+}
+
+Result<> ValidateShardIds(const std::vector<uint64_t>& shard_ids) {
+  return ValidateRange("the size of shard_ids", shard_ids.size(), 0, kMaxShardCount);
+}
+
+Result<> ValidateAddressing(const GatherRequest& request) {
+  if (request.version == kAnyVersion) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "version {:?} is only for registrations; omit it to let the node choose",
+                     kAnyVersion);
+  }
+  if (!request.preferred_hosts.empty() && !request.IsById()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "preferred_hosts needs shard_ids without shards, got {} shards",
+                     request.shards.size());
+  }
+  if (request.IsById() && !request.shards.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "a gather by id must not list hosts");
+  return (request.IsById() ? ValidateShardIds(request.shard_ids) : ValidateShards(request.shards))
+      .and_then([&] { return ValidateVersion(request.version.value_or("")); })
+      .and_then([&] { return ValidateVersion(request.served_version.value_or("")); })
+      .and_then([&] {
+        return ValidateRange("the size of preferred_hosts", request.preferred_hosts.size(), 0,
+                             kMaxShardCount);
+      });
 }
 
 Result<> ValidateRequestPayloads(const std::vector<PayloadRef>& requests, size_t shard_count) {
@@ -67,10 +103,10 @@ Result<> Validate(const GatherRequest& request) {
         ErrorCode::kInvalidArgument, "expected_handler_time must be 0 to {} s, got {} ns",
         kMaxGatherTimeout / std::chrono::seconds(1), request.expected_handler_time.count());
   }
-  const size_t shard_count = request.shards.size();
+  const size_t shard_count = request.GetShardCount();
   return ValidateServiceName(request.service)
       .and_then([&] { return ValidateRange("weight", request.weight, 1, kMaxWeight); })
-      .and_then([&] { return ValidateShards(request.shards); })
+      .and_then([&] { return ValidateAddressing(request); })
       .and_then([&] { return ValidateRequestPayloads(request.requests, shard_count); })
       .and_then(
           [&] { return ValidateRange("min_reply_count", request.min_reply_count, 0, shard_count); })
@@ -91,7 +127,27 @@ Result<> Validate(const ServeRequest& request) {
       })
       .and_then([&] {
         return ValidateRange("concurrency", request.options.concurrency, 0, kMaxConcurrency);
-      });
+      })
+      .and_then([&] { return ValidateShardIds(request.options.shard_ids); })
+      .and_then([&] { return ValidateVersion(request.options.version); });
+}
+
+Result<> Validate(const ServiceUpdateRequest& request) {
+  const ServiceUpdate& update = request.update;
+  return ValidateVersion(update.version.value_or("")).and_then([&] {
+    return update.shard_ids ? ValidateShardIds(*update.shard_ids) : Result<>();
+  });
+}
+
+void ApplyUpdate(ServiceUpdate update, ServeRequest& request) {
+  ServeOptions& options = request.options;
+  request.has_shard_ids |= update.shard_ids.has_value();
+  if (update.shard_ids) options.shard_ids = std::move(*update.shard_ids);
+  if (update.version) options.version = std::move(*update.version);
+  options.weight = update.weight.value_or(options.weight);
+  std::vector<uint64_t>& ids = options.shard_ids;
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
 }
 
 Result<> Validate(const AnswerRequest& request) {

@@ -15,23 +15,36 @@
 #include "base/histogram.h"
 #include "base/payload.h"
 #include "base/shedding_rank.h"
+#include "base/tree_version.h"
 #include "coflow/gather.h"
 
 namespace coflow {
 
 using ReplicaList = absl::InlinedVector<HostId, kMaxReplicaCount>;
+// A set of indexes in a ReplicaList, with the first replica in the lowest bit.
+using ReplicaSet = uint8_t;
+static_assert(kMaxReplicaCount <= 8);
+
+// The replicas of a shard that are asked first while they are healthy, in this order.
+struct ReplicaPreference {
+  ReplicaSet given_replicas = 0;  // On the caller's `preferred_hosts`.
+  ReplicaSet zone_replicas = 0;   // In the lead's zone.
+};
 
 // Replies: GatherProgress, up to the one with a terminal status. A gather ends when the client
 // loses its node, except after a notice of kRestartNoticeId.
 struct GatherRequest {
+  [[nodiscard]] bool IsById() const { return !shard_ids.empty(); }
+  [[nodiscard]] size_t GetShardCount() const { return IsById() ? shard_ids.size() : shards.size(); }
+
   std::string service;
   std::optional<uint32_t> service_owner_uid;  // Absent: the caller's uid.
   CoflowId id = 0;
   Time deadline;
   Duration timeout{};  // The gather started at deadline - timeout.
   uint32_t weight = 1;
-  uint32_t min_reply_count = 0;  // 0: every shard.
-  std::vector<ReplicaList> shards;
+  uint32_t min_reply_count = 0;       // 0: every shard.
+  std::vector<ReplicaList> shards;    // The node fills it in for a gather by id.
   std::vector<PayloadRef> requests;   // One that all shards share, or one for each shard.
   Duration expected_handler_time{};   // 0: unknown.
   uint32_t required_reply_count = 0;  // 0: every shard.
@@ -44,6 +57,14 @@ struct GatherRequest {
   uint8_t failover_count = 0;
   // For how long results currently wait for the client and its callbacks; see `report_time`.
   Duration callback_delay{};
+  std::vector<uint64_t> shard_ids;  // Only for a gather by id. The requests carry any others.
+  std::vector<HostId> preferred_hosts;
+  std::vector<ReplicaPreference> preferences;  // The node sets none, or one for each shard.
+  std::optional<std::string> version;          // The caller's.
+  // Of the registrations that answer. The node chooses it, unless the gather is a repetition.
+  std::optional<std::string> served_version;
+  TreeVersion tree_version;       // The parent's, or that of the first run of a repeated gather.
+  bool reports_versions = false;  // The client can decode GatherProgress::versions.
 };
 
 // The access list of a service's newest registration. The node sends it to the older ones whenever
@@ -75,6 +96,18 @@ struct ServeRequest {
   ServeOptions options;
   // In a renewal, the last AccessList of the previous connection, if it is of a newer registration.
   std::optional<AccessList> newer_access_list;
+  // These two stay set if an update removes every shard, or the version.
+  bool has_own_queue = !options.shard_ids.empty() || !options.version.empty();
+  bool has_shard_ids = !options.shard_ids.empty();
+};
+
+// Also sorts the shard ids.
+void ApplyUpdate(ServiceUpdate update, ServeRequest& request);
+
+// Changes a registration of the client. Reply: Done, once the directory has published the change.
+struct ServiceUpdateRequest {
+  uint64_t registration_id = 0;  // The request id of the ServeRequest.
+  ServiceUpdate update;          // Without `current_version`.
 };
 
 // The request id of a ServeRequest holds the time of the first registration, on the node's
@@ -125,13 +158,20 @@ struct ShardResult {
   Result<PayloadRef> result;
 };
 
+// See GatherRequest.
+struct GatherVersions {
+  std::string served_version;
+  TreeVersion tree_version;
+};
+
 // What happened to a gather since its previous GatherProgress; the core sends at most one for each
 // Poll. The results precede the update. The core sets only the update's status and miss_reason.
 // ClientSession, whose view is authoritative, fills in the rest.
 struct GatherProgress {
   std::vector<ShardResult> results;
   std::optional<GatherUpdate> update;
-  std::optional<Time> report_time;  // When the core reported it; only with a final update.
+  std::optional<Time> report_time;         // When the core reported it; only with a final update.
+  std::optional<GatherVersions> versions;  // Of `results`, unless an earlier report had the same.
 };
 
 struct ServiceCall {
@@ -146,6 +186,9 @@ struct ServiceCall {
   PayloadRef payload;
   SheddingRank shedding_rank;
   bool is_hedge = false;
+  // These two are only for a registration with its own queue; see Request.
+  std::optional<uint64_t> shard_id;
+  std::string version;
 };
 
 // Makes `request` a nested gather of `parent`, for the nodes' schedulers.
@@ -153,6 +196,7 @@ inline void InheritPriority(const ServiceCall& parent, GatherRequest& request) {
   request.shedding_rank = parent.shedding_rank;
   request.is_hedge = parent.is_hedge;
   request.parent_call_id = parent.call_id;
+  request.tree_version.version = parent.version;
 }
 
 // The caller no longer needs the answer to an unanswered call. The core also sends this at the
@@ -171,10 +215,12 @@ inline constexpr uint64_t kRestartNoticeId = ~uint64_t{0};
 inline constexpr std::array kCallSecondsBounds{1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3, 1e-2, 2e-2,
                                                5e-2, 0.1,  0.2,  0.5,  1.0,  5.0,  20.0};
 
-// The workers and the queue of one service on this host.
+// The workers and the queues of one version of a service on this host.
 struct ServiceReport {
   std::string name;
   uint32_t owner_uid = 0;
+  std::string version;
+  uint32_t shard_count = 0;    // The sum over the registrations.
   uint32_t process_count = 0;  // The registrations.
   uint32_t worker_count = 0;
   uint32_t running_count = 0;  // The calls that hold a worker.
@@ -191,6 +237,7 @@ struct ServiceReport {
 // These check the limits of coflow/gather.h. Drivers call them, so the core can rely on the limits.
 Result<> Validate(const GatherRequest& request);
 Result<> Validate(const ServeRequest& request);
+Result<> Validate(const ServiceUpdateRequest& request);
 Result<> Validate(const AnswerRequest& request);
 Result<> ValidateShardRequestCount(size_t request_count, size_t shard_count);
 

@@ -23,6 +23,12 @@ class Histogram {
     sum_ += value;
   }
 
+  // `other` must have the same bounds.
+  void Merge(const Histogram& other) {
+    for (size_t index = 0; index < counts_.size(); ++index) counts_[index] += other.counts_[index];
+    sum_ += other.sum_;
+  }
+
   [[nodiscard]] std::span<const double> GetUpperBounds() const { return upper_bounds_; }
   // One count for each bound, and a last one for the values above every bound.
   [[nodiscard]] std::span<const uint64_t> GetCounts() const {

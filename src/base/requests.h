@@ -98,7 +98,8 @@ struct MoveRequest {
 using ClientRequest =
     std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest, ReleaseRequest, CancelRequest,
                  StatusRequest, ListRequest, GatherRequest, ServeRequest, AnswerRequest,
-                 StopRequest, MoveRequest, DeferRequest, RetireRequest, PendingReleaseRequest>;
+                 StopRequest, MoveRequest, DeferRequest, RetireRequest, PendingReleaseRequest,
+                 ServiceUpdateRequest>;
 
 // Null for a request that names no coflow.
 inline const CoflowSpec* FindSpec(const ClientRequest& request) {
@@ -121,7 +122,8 @@ inline bool IsContinuation(const ClientRequest& request) {
 // True for the requests of gather_requests.h.
 inline bool IsGatherMessage(const ClientRequest& request) {
   return std::holds_alternative<GatherRequest>(request) ||
-         std::holds_alternative<ServeRequest>(request) || IsContinuation(request);
+         std::holds_alternative<ServeRequest>(request) ||
+         std::holds_alternative<ServiceUpdateRequest>(request) || IsContinuation(request);
 }
 
 struct Done {};

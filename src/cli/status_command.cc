@@ -47,6 +47,8 @@ std::string DescribeServices(const nlohmann::json& services) {
   for (const nlohmann::json& service : services) {
     std::vector<std::string>& row = rows.emplace_back();
     row.push_back(fmt::format("{:?}", service.at("name").get<std::string>()));
+    if (const std::string version = service.value("version", ""); !version.empty())
+      row.back() += fmt::format(" {:?}", version);
     for (const char* name :
          {"owner_uid", "processes", "workers", "running_calls", "queued_calls"}) {
       row.push_back(service.at(name).dump());

@@ -1,7 +1,7 @@
 // The methods of Client for gathers and services.
 #include "client/buffer.h"
 #include "client/client_impl.h"
-#include "client/service_runner.h"
+#include "client/service_update.h"
 
 namespace coflow {
 namespace {
@@ -24,6 +24,7 @@ class GatherObserver {
   void operator()(NodeReply reply) {
     if (HasEnded()) return;
     if (auto* progress = std::get_if<GatherProgress>(&reply)) {
+      view_.RecordVersion(*progress);
       HandleResults(*progress);
       if (progress->update && !HasEnded()) HandleUpdate(*progress->update);
       return;
@@ -104,7 +105,11 @@ GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
                         .weight = options.weight,
                         .min_reply_count = options.min_reply_count,
                         .expected_handler_time = options.expected_handler_time,
-                        .required_reply_count = options.required_reply_count};
+                        .required_reply_count = options.required_reply_count,
+                        .preferred_hosts = options.preferred_hosts,
+                        .version = options.version,
+                        .reports_versions = true};
+  if (options.shards.empty()) request.shard_ids = options.shard_ids;
   request.shards.reserve(options.shards.size());
   for (const std::vector<HostId>& replicas : options.shards) {
     request.shards.emplace_back(replicas.begin(), replicas.end());
@@ -195,22 +200,50 @@ std::shared_ptr<ServiceRunner> Client::Impl::StartService(ServeRequest request,
   return runner;
 }
 
+Result<> Client::UpdateService(std::string_view service, ServiceUpdate update) {
+  return WaitForResult<void>([&](Callback<> callback) {
+    UpdateServiceAsync(service, std::move(update), std::move(callback));
+  });
+}
+
+void Client::UpdateServiceAsync(std::string_view service, ServiceUpdate update,
+                                Callback<> on_result) {
+  if (impl_->connection->GetDispatcher().IsInherited())
+    return on_result ? on_result(tl::unexpected(MakeForkError())) : void();
+  auto runners = impl_->ListServices(service, update.current_version);
+  std::erase_if(runners, [](const auto& runner) { return !runner->IsServing(); });
+  UpdateRegistration(impl_->connection, runners, service, std::move(update), impl_->drain_timeout,
+                     SerializeCallback(std::move(on_result)));
+}
+
 void Client::StopServing(std::string_view service, std::optional<Duration> timeout) {
-  if (impl_->connection->GetDispatcher().IsInherited()) return;
-  const auto runners = impl_->ListServices(service);
-  DrainServices(runners, Clock::now() + std::clamp(timeout.value_or(impl_->drain_timeout),
+  impl_->StopServices(service, std::nullopt, timeout);
+}
+
+void Client::StopServingVersion(std::string_view service, std::string_view version,
+                                std::optional<Duration> timeout) {
+  impl_->StopServices(service, version, timeout);
+}
+
+void Client::Impl::StopServices(std::string_view name, std::optional<std::string_view> version,
+                                std::optional<Duration> timeout) {
+  if (connection->GetDispatcher().IsInherited()) return;
+  const auto runners = ListServices(name, version);
+  DrainServices(runners, Clock::now() + std::clamp(timeout.value_or(drain_timeout),
                                                    Duration::zero(), kMaxTimeout));
   if (!CanWaitForHandlers()) return;
   for (const auto& runner : runners) runner->WaitForHandlers();
 }
 
 std::vector<std::shared_ptr<ServiceRunner>> Client::Impl::ListServices(
-    std::optional<std::string_view> name) {
+    std::optional<std::string_view> name, std::optional<std::string_view> version) {
   std::vector<std::shared_ptr<ServiceRunner>> runners;
   const std::lock_guard lock(services_mutex);
   auto [entry, end] =
       name ? services.equal_range(*name) : std::pair(services.begin(), services.end());
-  for (; entry != end; ++entry) runners.push_back(entry->second);
+  for (; entry != end; ++entry) {
+    if (!version || entry->second->GetVersion() == *version) runners.push_back(entry->second);
+  }
   return runners;
 }
 

@@ -51,8 +51,11 @@ struct Client::Impl {
   static Impl& Get(Client& client) { return *client.impl_; }
   std::shared_ptr<ServiceRunner> StartService(ServeRequest request, ServiceWorkers workers,
                                               Callback<> on_result);
-  // The registrations that are named `name`, or all of them.
-  std::vector<std::shared_ptr<ServiceRunner>> ListServices(std::optional<std::string_view> name);
+  // The registrations that have `name` and `version`. An absent one matches any.
+  std::vector<std::shared_ptr<ServiceRunner>> ListServices(
+      std::optional<std::string_view> name, std::optional<std::string_view> version = std::nullopt);
+  void StopServices(std::string_view name, std::optional<std::string_view> version,
+                    std::optional<Duration> timeout);
   // Stops every service at once, and fails the unfinished and all later requests.
   void CancelRequests();
   // Drains the services, ends the connection and stops an embedded node.

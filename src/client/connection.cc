@@ -38,7 +38,7 @@ uint64_t EstimateBufferedBytes(const ClientRequest& request) {
                               if constexpr (requires { alternative.flows; }) {
                                 return kBytesPerFlow * alternative.flows.size();
                               } else if constexpr (requires { alternative.shards; }) {
-                                return kBytesPerFlow * alternative.shards.size();
+                                return kBytesPerFlow * alternative.GetShardCount();
                               } else if constexpr (requires { alternative.flow_ids; }) {
                                 return kBytesPerFlow * alternative.flow_ids.size();
                               } else if constexpr (requires { alternative.payload; }) {

@@ -36,6 +36,12 @@ void GatherSession::Retire(uint64_t request_id) {
   if (is_connected_) transport_.SendRequest(request_id, RetireRequest{});
 }
 
+void GatherSession::RecordUpdate(const ServiceUpdateRequest& request) {
+  const auto position = services_.find(request.registration_id);
+  if (position != services_.end())
+    ApplyUpdate(request.update, std::get<ServeRequest>(position->second.request));
+}
+
 void GatherSession::Stop(Time now, uint64_t request_id) {
   if (const auto gather = gathers_.find(request_id); gather != gathers_.end()) {
     EndGather(now, gather, MissReason::kCancelled);
@@ -77,11 +83,10 @@ void GatherSession::HandleDisconnect(Time now) {
   while (!is_node_restarting_ && !gathers_.empty())
     EndGather(now, gathers_.begin(), MissReason::kNodeLost);
   for (auto& [request_id, service] : services_) {
-    if (service.was_registered) {
+    // Calls can precede the reply to a registration, which waits for its publication.
+    if (service.was_registered || service.has_had_call)
       deliveries_.push_back({service.handler, CallCancelled{kAllCalls}});
-    } else {
-      SetTimer(request_id, service.timeout, now + reconnect_timeout_);
-    }
+    if (!service.was_registered) SetTimer(request_id, service.timeout, now + reconnect_timeout_);
   }
 }
 
@@ -107,6 +112,13 @@ void GatherSession::HandleProgress(Time now, GatherMap::iterator position,
   const uint64_t request_id = position->first;
   Gather& gather = *position->second;
   GatherView& view = gather.view;
+  view.RecordVersion(progress);
+  if (progress.versions) {
+    // A repetition after a restart of the node must not choose again.
+    auto& request = std::get<GatherRequest>(gather.request);
+    if (request.IsById()) request.served_version = progress.versions->served_version;
+    request.tree_version = progress.versions->tree_version;
+  }
   std::erase_if(progress.results,
                 [&](const ShardResult& result) { return !view.AcceptResult(result); });
   const bool has_node_ended =
@@ -116,7 +128,7 @@ void GatherSession::HandleProgress(Time now, GatherMap::iterator position,
   if (view.HasEnded()) {
     if (!has_node_ended) transport_.SendRequest(request_id, StopRequest{});
     FinishGather(position, std::move(progress));
-  } else if (progress.update || !progress.results.empty()) {
+  } else if (progress.update || !progress.results.empty() || progress.versions) {
     deliveries_.push_back({gather.handler, std::move(progress)});
   }
 }
@@ -132,6 +144,7 @@ void GatherSession::HandleServiceReply(Time now, ServiceMap::iterator position, 
     if (!service.was_registered) return FinishService(position, std::move(reply));
     return SetTimer(request_id, service.timeout, now + kRenewalRetryDelay);
   }
+  service.has_had_call |= std::holds_alternative<ServiceCall>(reply);
   if (std::holds_alternative<Done>(reply) && std::exchange(service.was_registered, true)) return;
   deliveries_.push_back({service.handler, std::move(reply)});
 }

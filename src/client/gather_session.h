@@ -1,8 +1,8 @@
 // The part of ClientSession that runs gathers and keeps services registered.
 //
 // The handler of a GatherRequest gets GatherProgress up to a terminal status, or an Error if the
-// node refuses the gather. The handler of a ServeRequest gets Done or an Error once, and after Done
-// any number of ServiceCall and CallCancelled.
+// node refuses the gather. The handler of a ServeRequest gets Done or an Error once, and any number
+// of ServiceCall and CallCancelled.
 //
 // A gather ends when the connection does, unless the node has announced a restart. Gathers without
 // a result, and new ones, then wait for the next connection.
@@ -28,6 +28,8 @@ class GatherSession {
                    ReplyHandler handler);
   void StartService(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler);
   void Retire(uint64_t request_id);
+  // The node has accepted `request`, so renewals of its registration must include it.
+  void RecordUpdate(const ServiceUpdateRequest& request);
   // The remaining methods are those of ClientSession.
   void Stop(Time now, uint64_t request_id);
   void HandleConnect(BootId daemon_boot_id);
@@ -58,6 +60,7 @@ class GatherSession {
     ClientRequest request;
     ReplyHandler handler;
     bool was_registered = false;
+    bool has_had_call = false;
     bool is_retired = false;  // It is not renewed.
     // Before the first registration, when it fails; later, when a refused renewal is repeated.
     Time timeout = kNever;

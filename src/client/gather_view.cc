@@ -3,9 +3,9 @@
 namespace coflow {
 
 GatherView::GatherView(const GatherRequest& request)
-    : shards_(request.shards.size(), ShardState::kAbsent),
+    : shards_(request.GetShardCount(), ShardState::kAbsent),
       enough_reply_count_(request.min_reply_count != 0 ? request.min_reply_count
-                                                       : request.shards.size()),
+                                                       : request.GetShardCount()),
       state_{.deadline = request.deadline} {}
 
 bool GatherView::HasEnoughResults() const {
@@ -32,6 +32,7 @@ std::optional<GatherUpdate> GatherView::CheckCompletion(Time now) {
   if (reply_count_ < shards_.size()) return DecideMissed(MissReason::kEnoughReplies);
   state_.status = Status::kComplete;
   state_.at_risk = false;
+  state_.version = version_;
   has_ended_ = true;
   return CreateUpdate();
 }
@@ -73,6 +74,7 @@ GatherUpdate GatherView::DecideMissed(MissReason reason) {
   state_.at_risk = false;
   has_ended_ = true;
   state_.miss_reason = reason;
+  state_.version = version_;
   GatherUpdate update = CreateUpdate();
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     if (shards_[index] != ShardState::kReplied) update.absent_shards.push_back(index);

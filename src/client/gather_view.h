@@ -21,6 +21,10 @@ class GatherView {
 
   // Returns false if the observer must not see `result`: it is a duplicate or the gather has ended.
   bool AcceptResult(const ShardResult& result);
+  // Call it before the results of `progress`.
+  void RecordVersion(const GatherProgress& progress) {
+    if (progress.versions) version_ = progress.versions->tree_version.version;
+  }
 
   // Each of the following returns the update that the observer must see, if there is one.
 
@@ -51,6 +55,7 @@ class GatherView {
   uint32_t reply_count_ = 0;  // Written, and read by CreateUpdate, through std::atomic_ref.
   bool has_ended_ = false;
   GatherUpdate state_;
+  std::string version_;  // Only the final update has it, because RaiseNotice must not read it.
 };
 
 }  // namespace coflow

@@ -1,23 +1,12 @@
-// Carries the metadata and the shard ids of a gather as a prefix of its requests, so that nodes and
-// the wire format know nothing of either. See journal/request-metadata.md.
+// Prefixes a gather's requests with its metadata, and those of a gather by host with its shard ids.
 //
-// A request has a header if and only if it starts with kRequestHeaderMagic. A gather that uses
-// neither feature sends its requests unchanged, unless one starts with those bytes; that one gets
-// an empty header.
+// A gather that has neither sends its requests unchanged, unless one starts with
+// kRequestHeaderMagic; that one gets an empty header.
 #pragma once
 
-#include "base/payload.h"
-#include "coflow/gather.h"
+#include "base/request_prefix.h"
 
 namespace coflow {
-
-inline constexpr std::string_view kRequestHeaderMagic = "\xff\xc0\xf1ow\xfeh\x01";
-
-// The header as one shard sees it.
-struct RequestHeader {
-  Metadata metadata;
-  std::optional<uint64_t> shard_id;
-};
 
 // Returns the payloads for GatherRequest::requests, with what they inherit from `parent`.
 Result<std::vector<PayloadRef>> EncodeRequests(const GatherOptions& options,

@@ -20,7 +20,9 @@ struct Request::State {
       : service(std::move(owner)),
         header(ExtractRequestHeader(service_call.payload, service_call.shard_index)),
         payload(BufferConverter::MakeBuffer(std::exchange(service_call.payload, nullptr))),
-        call(std::move(service_call)) {}
+        call(std::move(service_call)) {
+    if (header && call.shard_id) header->shard_id = call.shard_id;
+  }
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
@@ -34,7 +36,7 @@ struct Request::State {
   [[nodiscard]] bool IsCancelled() const { return is_cancelled || Clock::now() >= call.deadline; }
 
   const std::shared_ptr<ServiceRunner> service;
-  const Result<RequestHeader> header;  // A request with an error never reaches the handler.
+  Result<RequestHeader> header;  // A request with an error never reaches the handler.
   const Buffer payload;
   const ServiceCall call;
   Time start_time;
@@ -51,6 +53,8 @@ const Buffer& Request::GetPayload() const { return state_->payload; }
 uint32_t Request::GetShardIndex() const { return state_->call.shard_index; }
 
 uint64_t Request::GetShardId() const { return state_->header->shard_id.value_or(GetShardIndex()); }
+
+const std::string& Request::GetVersion() const { return state_->call.version; }
 
 const Metadata& Request::GetMetadata() const { return state_->header->metadata; }
 
@@ -343,6 +347,22 @@ void ServiceRunner::WaitUntilDrained(Time deadline) {
   stop_progress_.wait(lock, [this] { return is_unregistered_; });
   lock.unlock();
   connection_->WaitUntilWritten(deadline);
+}
+
+std::string ServiceRunner::GetVersion() {
+  const std::lock_guard lock(mutex_);
+  return version_;
+}
+
+void ServiceRunner::SetVersion(std::string version) {
+  const std::lock_guard lock(mutex_);
+  version_ = std::move(version);
+}
+
+bool ServiceRunner::HasUnansweredCall(absl::FunctionRef<bool(const ServiceCall&)> matches) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(unanswered_calls_,
+                             [&](const auto& entry) { return matches(entry.second->call); });
 }
 
 bool ServiceRunner::HasEnded() {

@@ -6,6 +6,8 @@
 // those of a language binding, which then calls TakeRequest itself.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <condition_variable>
 #include <mutex>
 
@@ -40,7 +42,8 @@ class ServiceRunner final : public BlockingTask,
         on_ready_(std::move(workers.on_ready)),
         on_registered_(std::move(on_registered)),
         handler_(std::move(workers.handler)),
-        threads_(std::move(threads)) {}
+        threads_(std::move(threads)),
+        version_(options.version) {}
 
   // Sends `request`. Call it once, before the methods below.
   void Register(ServeRequest request);
@@ -68,6 +71,12 @@ class ServiceRunner final : public BlockingTask,
   // Waits until the service has stopped and its handler has been destroyed.
   void WaitForHandlers();
   [[nodiscard]] bool IsStopped() const { return state_ == ServiceState::kStopped; }
+  [[nodiscard]] bool IsServing() const { return state_ == ServiceState::kServing; }
+  [[nodiscard]] uint64_t GetRequestId() const { return request_id_; }
+  // The version that the node has last confirmed.
+  [[nodiscard]] std::string GetVersion();
+  void SetVersion(std::string version);
+  [[nodiscard]] bool HasUnansweredCall(absl::FunctionRef<bool(const ServiceCall&)> matches);
   // True once WaitForHandlers would return.
   [[nodiscard]] bool HasEnded();
 
@@ -112,6 +121,7 @@ class ServiceRunner final : public BlockingTask,
   std::mutex mutex_;
   ServiceHandler handler_;     // Constant while `runner_count_` is nonzero.
   ThreadReservation threads_;  // Null once the handler has been destroyed.
+  std::string version_;
   std::condition_variable stop_progress_;
   bool is_unregistered_ = false;  // The StopRequest has been submitted.
   bool has_batch_ = false;        // So many calls have waited that their answers leave together.

@@ -187,6 +187,10 @@ void ClientSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) 
     }
     if (error != nullptr && error->code == ErrorCode::kDataLoss && RepeatFailedRead(now, position))
       return;
+    if (const auto* change = std::get_if<ServiceUpdateRequest>(&position->second.request);
+        change != nullptr && error == nullptr) {
+      gathers_.RecordUpdate(*change);
+    }
     if (const auto* list = std::get_if<ReportList>(&reply);
         list != nullptr && DeferStaleList(position, *list)) {
       return;

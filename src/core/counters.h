@@ -44,6 +44,7 @@ namespace coflow {
   X(requests_moved, "Requests moved from a replica whose plan rejected them")       \
   X(requests_failed_over, "Requests moved from a failed or silent replica")         \
   X(failovers_refused, "Failovers that a budget or the limit on crashes stopped")   \
+  X(version_conflicts, "Calls repeated because siblings chose another version")     \
   X(losses_proven, "Requests and replies that a retry proved to be lost")           \
   X(requests_relayed, "Requests and grants forwarded for other leads")              \
   X(requests_expired, "Request frames that arrived after their deadline")           \

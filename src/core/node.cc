@@ -33,7 +33,7 @@ struct Node::Impl {
               }),
         directory(services, transmitter, peers),
         ports(services, transmitter, peers, policy),
-        gathers(ports),
+        gathers(ports, directory),
         store(store) {
     if (store != nullptr) stored = std::make_unique<StoredCoflows>(ports, *store);
   }

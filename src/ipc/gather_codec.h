@@ -47,6 +47,14 @@ void SerializeList(Codec& codec, List& list, size_t max_count, SerializeElement 
   }
 }
 
+// Whether a message has the fields that 0.7.0 added. An older peer refuses them, so the encoder
+// writes them only if `is_needed`.
+template <typename Codec>
+bool HasTrailingFields(const Codec& codec, bool is_needed) {
+  if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
+  return is_needed;
+}
+
 template <typename Codec>
 void SerializeBody(Codec& codec, Error& error) {
   codec(error.code, error.message);
@@ -67,15 +75,29 @@ void SerializeResult(Codec& codec, uint64_t& checksum, Result<PayloadRef>& resul
 
 template <typename Codec>
 void SerializeBody(Codec& codec, GatherRequest& request) {
+  // A root gather that reports versions names this call, which a daemon of 0.6.0 does not find.
+  constexpr uint64_t kUnusedCallId = 1;
+  uint64_t parent_call_id = request.parent_call_id == 0 && request.reports_versions
+                                ? kUnusedCallId
+                                : request.parent_call_id;
   codec(request.service, request.service_owner_uid, request.id, request.deadline, request.timeout,
         request.weight, request.min_reply_count, request.required_reply_count,
         request.expected_handler_time, request.shedding_rank, request.is_hedge,
-        request.callback_delay, request.parent_call_id);
+        request.callback_delay, parent_call_id);
   SerializeList(codec, request.shards, kMaxShardCount, [&](ReplicaList& replicas) {
     SerializeList(codec, replicas, kMaxReplicaCount, [&](HostId& host) { codec(host); });
   });
   SerializeList(codec, request.requests, kMaxShardCount,
                 [&](PayloadRef& payload) { codec.SerializePayload(payload); });
+  const bool has_addressing = HasTrailingFields(
+      codec, request.IsById() || request.version || request.tree_version.IsDecided());
+  if constexpr (Codec::kIsDecoder) {
+    request.parent_call_id = parent_call_id == kUnusedCallId ? 0 : parent_call_id;
+    request.reports_versions = has_addressing || parent_call_id == kUnusedCallId;
+  }
+  if (!has_addressing) return;
+  codec(request.shard_ids, request.preferred_hosts, request.version, request.served_version,
+        request.tree_version);
 }
 
 template <typename Codec>
@@ -89,11 +111,22 @@ void SerializeBody(Codec& codec, ServeRequest& request) {
   ServeOptions& options = request.options;
   codec(request.service, options.allowed_uids, options.allow_all_users, options.thread_count,
         options.concurrency);
-  // A trailing field, which has no flag.
-  if constexpr (Codec::kIsDecoder) {
-    if (codec.GetRemainingSize() > 0) request.newer_access_list.emplace();
+  if (!HasTrailingFields(codec, request.newer_access_list || request.has_own_queue)) return;
+  // This field has no flag. A registration with its own queue has no use for it.
+  AccessList list = request.newer_access_list.value_or(AccessList{});
+  SerializeBody(codec, list);
+  if (HasTrailingFields(codec, request.has_own_queue)) {
+    if constexpr (Codec::kIsDecoder) request.has_own_queue = true;
+    codec(request.has_shard_ids, options.shard_ids, options.version, options.weight);
+  } else if constexpr (Codec::kIsDecoder) {
+    request.newer_access_list = std::move(list);
   }
-  if (request.newer_access_list) SerializeBody(codec, *request.newer_access_list);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, ServiceUpdateRequest& request) {
+  ServiceUpdate& update = request.update;
+  codec(request.registration_id, update.shard_ids, update.version, update.weight);
 }
 
 template <typename Codec>
@@ -128,10 +161,14 @@ void SerializeBody(Codec& codec, GatherProgress& progress) {
   });
   bool has_update = progress.update.has_value();
   codec(has_update);
-  if (!has_update) return;
-  GatherUpdate& update = progress.update ? *progress.update : progress.update.emplace();
-  codec(update.status, update.miss_reason, progress.report_time);
-  codec.Require(update.status <= Status::kMissed);
+  if (has_update) {
+    GatherUpdate& update = progress.update ? *progress.update : progress.update.emplace();
+    codec(update.status, update.miss_reason, progress.report_time);
+    codec.Require(update.status <= Status::kMissed);
+  }
+  if (!HasTrailingFields(codec, progress.versions.has_value())) return;
+  GatherVersions& versions = progress.versions ? *progress.versions : progress.versions.emplace();
+  codec(versions.served_version, versions.tree_version);
 }
 
 template <typename Codec>
@@ -139,6 +176,8 @@ void SerializeBody(Codec& codec, ServiceCall& call) {
   codec(Fixed64{call.call_id}, call.coflow_id, call.shard_index, call.caller_uid, call.caller_host,
         call.deadline, call.shedding_rank, call.is_hedge);
   codec.SerializePayload(call.payload);
+  if (HasTrailingFields(codec, call.shard_id || !call.version.empty()))
+    codec(call.shard_id, call.version);
 }
 
 template <typename Codec>

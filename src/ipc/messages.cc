@@ -113,7 +113,7 @@ void SerializeBody(Codec& codec, ReportList& list) {
 
 // An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion,
 // unless it appends an alternative that no older peer gets.
-static_assert(std::variant_size_v<ClientRequest> == 16 && std::variant_size_v<NodeReply> == 10);
+static_assert(std::variant_size_v<ClientRequest> == 17 && std::variant_size_v<NodeReply> == 10);
 
 template <typename Variant>
 void EncodeVariant(FrameEncoder& encoder, const Variant& value) {
@@ -298,7 +298,8 @@ void WriteProgress(FrameWriter& writer, uint64_t request_id, GatherProgress prog
   for (auto shard = first; shard != results.end(); ++shard) {
     if (frame_size >= kProgressFrameBytes) {
       WriteReply(writer, request_id,
-                 GatherProgress{{std::move_iterator(first), std::move_iterator(shard)}});
+                 GatherProgress{.results = {std::move_iterator(first), std::move_iterator(shard)},
+                                .versions = std::exchange(progress.versions, std::nullopt)});
       first = shard;
       frame_size = 0;
     }

@@ -178,7 +178,10 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
   nlohmann::json& services = info["services"] = nlohmann::json::array();
   for (const ServiceReport& service : node_->ListServices()) {
     if (uid != 0 && uid != geteuid() && uid != service.owner_uid) continue;
-    services.push_back({{"name", service.name}, {"owner_uid", service.owner_uid}});
+    services.push_back({{"name", service.name},
+                        {"owner_uid", service.owner_uid},
+                        {"version", service.version},
+                        {"shard_count", service.shard_count}});
     for (const Metric& metric : ListServiceMetrics(service))
       services.back()[metric.name] = metric.value;
   }

@@ -125,8 +125,10 @@ std::string FormatPrometheusText(const std::optional<MetricsSnapshot>& snapshot)
     }
     for (const OutcomeGroup& group : snapshot->outcomes) AddOutcomeGroup(families, group);
     for (const ServiceReport& service : snapshot->services) {
-      const Labels labels{{"user", std::to_string(service.owner_uid)},
-                          {"service", absl::CHexEscape(service.name)}};
+      Labels labels{{"user", std::to_string(service.owner_uid)},
+                    {"service", absl::CHexEscape(service.name)}};
+      if (!service.version.empty())
+        labels.insert(labels.end(), {"version", absl::CHexEscape(service.version)});
       for (const Metric& metric : ListServiceMetrics(service)) families.AddMetric(metric, labels);
       families.AddHistogram("coflow_service_queue_time_seconds", "Calls' wait for a worker",
                             service.queue_seconds, labels);

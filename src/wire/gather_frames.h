@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/shedding_rank.h"
+#include "base/tree_version.h"
 #include "coflow/gather.h"
 #include "wire/transfer_frames.h"
 
@@ -20,8 +21,11 @@ inline constexpr int kMaxFailoverCount = 4;
 struct CallTarget {
   HostId host = kUnknownHost;
   uint16_t shard_index = 0;
+  uint64_t shard_id = 0;  // Only in a RequestFrame whose body is by id.
 
-  bool operator==(const CallTarget&) const = default;
+  bool operator==(const CallTarget& other) const {
+    return host == other.host && shard_index == other.shard_index;
+  }
 };
 
 // The calls that a frame concerns. Those of one host are adjacent. A host that gets the frame from
@@ -90,8 +94,18 @@ struct HandlerCost {
   }
 };
 
+// Which registrations of the service may get a call.
+enum class Addressing : uint8_t {
+  kByHost,            // Those without a version.
+  kByHostAndVersion,  // Those of the body's version.
+  kById,              // Those of the body's version that have declared the target's shard id.
+};
+
 // What a host needs to start a call. It is the last field of its datagram.
 struct RequestBody {
+  // False if a relay of 0.6.0 has dropped the fields that say whom the call is for.
+  [[nodiscard]] bool IsComplete() const { return !service.empty(); }
+
   Bytes service;
   uint32_t service_owner_uid = 0;
   uint32_t caller_uid = 0;
@@ -115,16 +129,31 @@ struct RequestBody {
   uint64_t declinable_targets = 0;
   // The failovers after errors that have led to this call, in all tiers.
   uint8_t failover_count = 0;
+  Addressing addressing = Addressing::kByHost;
+  std::string version;
+  std::optional<TreeVersion> tree_version;  // Absent if it is undecided, or implied by `version`.
   Bytes payload;
 
   template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, cost,
-          sibling_count, shedding_rank, reply_delay_us, offer);
-    if (Codec::kIsDecoder || ack_delay_us > 0) {
+  void Serialize(Codec& codec, TargetList& targets) {
+    // A host of 0.6.0 drops or ignores the addressing. It then sees an empty service name, which
+    // nobody can register, so it cannot run the call for another shard or version.
+    Bytes empty_name;
+    codec(addressing == Addressing::kByHost ? service : empty_name, service_owner_uid, caller_uid,
+          coflow_id, timeout, weight, shard_count, cost, sibling_count, shedding_rank,
+          reply_delay_us, offer);
+    const bool has_addressing = addressing != Addressing::kByHost || tree_version;
+    if (Codec::kIsDecoder || ack_delay_us > 0 || has_addressing) {
       SerializeTrailingFields(codec, ack_delay_us, usual_delay_us, declinable_targets,
                               failover_count);
     }
+    if (Codec::kIsDecoder || has_addressing)
+      SerializeTrailingFields(codec, addressing, tree_version);
+    if (addressing != Addressing::kByHost) codec(service, version);
+    if (addressing == Addressing::kById) {
+      for (CallTarget& target : targets) codec(target.shard_id);
+    }
+    codec.Require(addressing <= Addressing::kById && version.size() <= kMaxVersionBytes);
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
                   timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&
@@ -168,7 +197,9 @@ struct RequestFrame {
     codec(gather, issue_time, time_left, status, service_class, granted_size, min_announced_size,
           is_retry, is_hedge);
     SerializeTargets(codec, targets);
-    codec(body);
+    bool has_body = body.has_value();
+    codec(has_body);
+    if (has_body) (body ? *body : body.emplace()).Serialize(codec, targets);
     codec.Require(time_left <= kMaxGatherTimeout && status <= Status::kDemoted &&
                   service_class >= ServiceClass::kDeadline &&
                   service_class <= ServiceClass::kScavenger);
@@ -188,12 +219,15 @@ struct ReplyFrame {
   // The part of the handler's time in which a nested gather awaited only optional replies.
   uint32_t optional_wait_us = 0;
   Bytes payload;
+  std::optional<TreeVersion> tree_version;  // What the gathers nested in the call have used.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
           handler_time_us, queue_time_us);
-    if (Codec::kIsDecoder || optional_wait_us > 0) SerializeTrailingFields(codec, optional_wait_us);
+    if (Codec::kIsDecoder || optional_wait_us > 0 || tree_version)
+      SerializeTrailingFields(codec, optional_wait_us);
+    if (Codec::kIsDecoder || tree_version) SerializeTrailingFields(codec, tree_version);
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
                   payload.size() <= size - ungranted_size);
@@ -201,7 +235,7 @@ struct ReplyFrame {
 };
 
 // An upper bound on the encoded size of a ReplyFrame that a whole reply follows, unless it has
-// an `optional_wait_us`.
+// an `optional_wait_us` or a `tree_version`.
 inline constexpr size_t kMaxReplyHeaderBytes = 33;
 
 enum class CallProgress : uint8_t {

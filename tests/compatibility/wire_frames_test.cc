@@ -40,6 +40,8 @@ class FieldNumberer {
       field = T(Duration(++counter_));
     } else if constexpr (std::is_same_v<T, Bytes>) {
       field = kTail;
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      field = AsText(kTail);
     } else if constexpr (std::is_enum_v<T> || std::is_same_v<T, bool>) {
       field = T{1};
     } else if constexpr (std::is_integral_v<T>) {

@@ -61,6 +61,7 @@ class Generator {
   void Fill(Duration& field) { field = Duration(ConsumeInteger()); }
   void Fill(Time& field) { field = Time(Duration(ConsumeInteger())); }
   void Fill(Bytes& field) { field = GetRaw(ConsumeByte()); }
+  void Fill(std::string& field) { field = AsText(GetRaw(ConsumeByte() % 4)); }
   template <typename T>
   void Fill(std::vector<T>& field) {
     field.resize(ConsumeByte() % 5);

@@ -116,7 +116,11 @@ struct Call {
 
   // Null once the call is answered, or has left the queue because it cannot finish in time.
   Service* service = nullptr;
-  uint64_t service_key = 0;
+  uint64_t service_id = 0;
+  std::optional<uint64_t> shard_id;  // If the service has declared it.
+  // Shared with the gathers that are nested in the call. Null until one starts, unless the lead has
+  // sent a version.
+  std::shared_ptr<TreeVersion> tree_version;
   uint64_t call_id = 0;  // See ServiceCall.
   Duration timeout{};
   HandlerCost cost;

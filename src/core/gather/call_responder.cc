@@ -24,7 +24,10 @@ ReplyFrame MakeReplyFrame(const Call& call) {
           .checksum = call.checksum,
           .handler_time_us = call.handler_time_us,
           .queue_time_us = call.queue_time_us,
-          .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us)};
+          .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us),
+          .tree_version = call.tree_version && call.tree_version->IsDecided()
+                              ? std::optional(*call.tree_version)
+                              : std::nullopt};
 }
 
 }  // namespace

@@ -12,21 +12,25 @@ constexpr size_t kMaxDueCallsPerPoll = 512;
 }  // namespace
 
 CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender,
-                       OutlierTable& outliers, SocketHealth& socket_health)
+                       OutlierTable& outliers, SocketHealth& socket_health, Directory& directory)
     : ports_(ports),
       services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       router_(router),
       socket_health_(socket_health),
-      service_table_(services_, outliers),
+      service_table_(services_, outliers, directory),
       sender_(sender),
       // A client that outlives this node must not answer a later node's call by mistake.
       last_call_id_(services_.options.boot_id / 2),
       expiry_timer_(services_.timers, [] {}) {}
 
 Result<> CallServer::Serve(RequestHandle handle, uint32_t uid, ServeRequest request) {
-  return service_table_.Register(handle, uid, std::move(request)).map([&] {
-    services_.environment.SendReply(handle, Done{});
+  return service_table_.Register(handle, uid, std::move(request));
+}
+
+Result<> CallServer::UpdateService(RequestHandle handle, ServiceUpdateRequest request) {
+  return service_table_.Update(handle, std::move(request)).map([&](const auto& calls) {
+    FailCalls(calls, "the service has given up the shard or the version");
   });
 }
 
@@ -101,7 +105,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   const bool is_large = payload != nullptr;
   if (is_relay && !is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
   for (size_t index = 0; index < frame.targets.size(); ++index) {
-    const auto [host, shard_index] = frame.targets[index];
+    const auto [host, shard_index, shard_id] = frame.targets[index];
     if (host != self) continue;
     if (download) {
       HandleTarget(frame, index, {deadline, grant_expiry}, is_read_late, payload);
@@ -112,12 +116,18 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   if (is_relay && is_large) router_.Forward(frame, payload, {deadline, grant_expiry});
 }
 
-CallVerdict CallServer::JudgeCall(const RequestFrame& frame, Time deadline, bool is_read_late) {
+Result<CallRoute> CallServer::RouteNewCall(const RequestBody& body, const CallTarget& target) {
+  // The fetch of a long status is no new work, but the rest of an earlier call's answer.
+  const bool is_fetch = AsText(body.service).starts_with(kStatusServicePrefix);
+  if (is_draining_ && !is_fetch)
+    return MakeError(ErrorCode::kUnavailable, "host {} is draining", services_.options.host);
+  if (is_fetch && expected_fetch_count_ > 0) --expected_fetch_count_;
+  return service_table_.Route(body, target);
+}
+
+CallVerdict CallServer::JudgeCall(const RequestFrame& frame, Service& service, Time deadline,
+                                  bool is_read_late) {
   const RequestBody& body = *frame.body;
-  const Result<Service*> found =
-      service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
-  if (!found) return CallVerdict::kRun;
-  Service& service = **found;
   // A host that is this far behind would also send the reply late, if there is time for another.
   const Duration call_time = service.pool.GetMeanHandlerTime() + body.usual_delay_us * 1us;
   if (is_read_late && services_.now + 2 * call_time < deadline) return CallVerdict::kDecline;
@@ -134,24 +144,34 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
   // A hedge that the queue has dropped never ran, and must not answer for the failover.
   if (found != nullptr && found->IsDroppedHedge() && !frame.is_hedge)
     EraseCall(*std::exchange(found, nullptr));
+  // The lead repeats a call whose nested gathers chose another version than their siblings.
+  if (found != nullptr && found->tree_version && frame.body && frame.body->tree_version &&
+      !TreeVersion(*frame.body->tree_version).TryMerge(*found->tree_version)) {
+    EraseCall(*std::exchange(found, nullptr));
+  }
   const bool is_new = found == nullptr;
   if (is_new && calls_.HasExpired(frame.gather, frame.issue_time + frame.time_left)) {
     ++services_.metrics.requests_expired;
     return;
   }
-  if (is_new && !frame.body) {
+  if (is_new && !(frame.body && frame.body->IsComplete())) {
     const bool is_arriving = router_.IsDownloading(key.first, shard_index);
     return responder_.SendProgress(lead, key,
                                    is_arriving ? CallProgress::kRunning : CallProgress::kUnknown);
   }
   const bool is_declinable =
       frame.body && (frame.body->declinable_targets >> target_index & 1) != 0;
-  const CallVerdict verdict =
-      is_new && is_declinable ? JudgeCall(frame, deadline, is_read_late) : CallVerdict::kRun;
+  const Result<CallRoute> route =
+      is_new ? RouteNewCall(*frame.body, frame.targets[target_index]) : CallRoute{};
+  if (!route) return responder_.SendError(lead, key, route.error());
+  const CallVerdict verdict = is_new && is_declinable
+                                  ? JudgeCall(frame, *route->service, deadline, is_read_late)
+                                  : CallVerdict::kRun;
   if (verdict == CallVerdict::kDecline)
     return responder_.SendProgress(lead, key, CallProgress::kDeclined);
   const bool is_trial = verdict == CallVerdict::kRunAsTrial;
-  const Result<Call*> started = is_new ? StartCall(frame, key, deadline, payload, is_trial) : found;
+  const Result<Call*> started =
+      is_new ? StartCall(frame, key, *route, deadline, payload, is_trial) : found;
   if (!started) return responder_.SendError(lead, key, started.error());
   Call& call = **started;
   if (frame.body) call.is_declinable = is_declinable;
@@ -206,17 +226,9 @@ void CallServer::HandleAckTimeout(Call& call) {
   }
 }
 
-Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time deadline,
-                                    PayloadRef& payload, bool is_trial) {
+Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, const CallRoute& route,
+                                    Time deadline, PayloadRef& payload, bool is_trial) {
   const RequestBody& body = *frame.body;
-  // The fetch of a long status is no new work, but the rest of an earlier call's answer.
-  const bool is_fetch = AsText(body.service).starts_with(kStatusServicePrefix);
-  if (is_draining_ && !is_fetch)
-    return MakeError(ErrorCode::kUnavailable, "host {} is draining", services_.options.host);
-  if (is_fetch && expected_fetch_count_ > 0) --expected_fetch_count_;
-  const Result<Service*> service =
-      service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
-  if (!service) return tl::unexpected(service.error());
   if (auto share = quota_.CheckUnansweredShare(body.caller_uid); !share)
     return tl::unexpected(share.error());
   if (auto room = quota_.MakeRoomForCall(body.caller_uid, body.payload.size()); !room)
@@ -228,8 +240,10 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   call.status = sender_.MergeStatus(key.first, frame.status);
   call.spare_reason = frame.is_hedge || is_trial ? SpareReason::kHedge : SpareReason::kNone;
   call.is_trial = is_trial;
-  call.service = *service;
-  call.service_key = call.service->health.GetKey();
+  call.service = route.service;
+  call.service_id = route.service->id;
+  call.shard_id = route.shard_id;
+  if (body.tree_version) call.tree_version = std::make_shared<TreeVersion>(*body.tree_version);
   ports_.GetShedder().RecordFlows(body.caller_uid, 1);
   call.call_id = ++last_call_id_;
   call.timeout = body.timeout;
@@ -363,7 +377,7 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   if (frame.silence_us > 0) socket_health_.RecordSilence(peer, frame.silence_us * 1us);
   const CoflowKey key = frame.gather.GetKey();
   if (frame.status == Status::kDemoted) sender_.MergeStatus(key, frame.status);
-  for (const auto [host, shard_index] : frame.targets) {
+  for (const auto [host, shard_index, shard_id] : frame.targets) {
     if (frame.status == Status::kMissed) router_.CancelDownload(key, {host, shard_index});
     if (host != services_.options.host) continue;
     Call* const found = calls_.Find({key, shard_index});
@@ -399,7 +413,7 @@ void CallServer::HandleCancellation(Call& call, Duration rival_time) {
   }
   if (rival_time > Duration::zero() && call.state == CallState::kFailed &&
       call.failed_run == FailedRun::kReturned) {
-    if (Service* service = service_table_.Find(call.service_key))
+    if (Service* service = service_table_.Find(call.service_id))
       service->health.RecordOvertakenError();
   }
   CancelCall(call, rival_time);

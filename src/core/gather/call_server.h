@@ -14,14 +14,18 @@ namespace coflow {
 class CallServer {
  public:
   CallServer(Ports& ports, RequestRouter& router, MessageSender& sender, OutlierTable& outliers,
-             SocketHealth& socket_health);
+             SocketHealth& socket_health, Directory& directory);
 
   Result<> Serve(RequestHandle handle, uint32_t uid, ServeRequest request);
+  Result<> UpdateService(RequestHandle handle, ServiceUpdateRequest request);
   // Unregisters one service of `client`, or all of them, and fails their unanswered calls.
   void StopServing(ClientId client, std::optional<uint64_t> request_id);
   void Retire(RequestHandle handle);
-  // While draining, a new call fails with kUnavailable.
-  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
+  // While draining, a new call fails with kUnavailable, and the host publishes no shard.
+  void SetDraining(bool is_draining) {
+    is_draining_ = is_draining;
+    service_table_.SetPublishing(!is_draining);
+  }
   void HandleDeferral(ClientId client, uint64_t call_id);
   void HandleAnswer(ClientId client, AnswerRequest answer);
 
@@ -54,13 +58,15 @@ class CallServer {
   // `is_read_late`: see SocketHealth::RecordRequest.
   void HandleTarget(const RequestFrame& frame, size_t target_index, RequestTimes times,
                     bool is_read_late, PayloadRef& payload);
+  Result<CallRoute> RouteNewCall(const RequestBody& body, const CallTarget& target);
   // For a new call that has another replica.
-  CallVerdict JudgeCall(const RequestFrame& frame, Time deadline, bool is_read_late);
+  CallVerdict JudgeCall(const RequestFrame& frame, Service& service, Time deadline,
+                        bool is_read_late);
   void SetAckTime(Call& call, Time time);
   // The call has reached its ack time.
   void HandleAckTimeout(Call& call);
-  Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
-                          PayloadRef& payload, bool is_trial);
+  Result<Call*> StartCall(const RequestFrame& frame, CallKey key, const CallRoute& route,
+                          Time deadline, PayloadRef& payload, bool is_trial);
   // Applies what a frame says about the gather to a call that exists.
   void UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason);
   void FailCalls(const std::vector<Call*>& calls, std::string_view reason);

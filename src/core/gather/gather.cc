@@ -17,31 +17,42 @@ Duration GetCallTime(const ReplyFrame& frame) {
 }
 
 SelectionTerms MakeSelectionTerms(const GatherRequest& request, uint32_t caller_uid,
-                                  ServiceHistory& history, const DelayModel& delays) {
+                                  ServiceHistory& history, const DelayModel& delays,
+                                  std::mt19937_64& random) {
   const Duration response_time =
       history.GetHandlerTime().GetBound(kGatherTuning.recovery.hedge_deviation_count) +
       delays.GetUsualDelay();
-  return {
-      .service = ComputeServiceKey(request.service_owner_uid.value_or(caller_uid), request.service),
-      .queue_time = Scale(request.timeout, history.GetQueueTime().GetTimeoutShare()),
-      .has_spare_time = 4 * response_time < request.timeout};
+  // From half of the wait that counts as an overload, a growing share of the gathers uses all
+  // zones.
+  const double overload =
+      history.GetQueueTime().GetTimeoutShare() / kGatherTuning.recovery.max_queue_share;
+  return {.service = ComputeServiceKey(request.service_owner_uid.value_or(caller_uid),
+                                       request.service, request.served_version.value_or("")),
+          .queue_time = Scale(request.timeout, history.GetQueueTime().GetTimeoutShare()),
+          .has_spare_time = 4 * response_time < request.timeout,
+          .prefers_own_zone = request.preferences.empty() || overload < 0.5 ||
+                              2 * overload - 1 < std::generate_canonical<double, 32>(random)};
 }
 
 }  // namespace
 
 Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle handle,
-               const Query& query, GatherRequest request, std::shared_ptr<ServiceHistory> history)
+               const Query& query, GatherRequest request, std::shared_ptr<ServiceHistory> history,
+               std::shared_ptr<TreeVersion> tree_version)
     : InboundGroup(resources.ports, id.GetKey(), resources.buffers, resources.proposals),
       resources_(resources),
       services_(resources.ports.GetServices()),
       handle_(handle),
       query_(query),
-      table_(MakeSelectionTerms(request, query.uid, *history, resources.model.delays),
-             std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
+      table_(MakeSelectionTerms(request, query.uid, *history, resources.model.delays,
+                                services_.random),
+             std::move(request.shards), std::move(request.preferences), resources.model.selector,
+             resources.ports.GetIngress()),
       request_(std::move(request)),
       history_(std::move(history)),
+      tree_version_(std::move(tree_version)),
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
-              table_, query.uid),
+              table_, query.uid, *tree_version_),
       ack_delay_(ChooseAckDelay(history_->GetHandlerTime(), request_.timeout)),
       scheduler_(resources.ports, request_, table_, writer_, *history_),
       switcher_(resources.ports, request_, table_, scheduler_, writer_, resources.model, *history_),
@@ -174,7 +185,9 @@ Shard* Gather::FindUnfinishedShard(uint64_t index, HostId peer) {
 
 void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
-  if (shard == nullptr || !AcceptAnnouncement(*shard, peer, frame)) return;
+  if (shard == nullptr || (frame.tree_version && !AcceptVersion(*shard, peer, *frame.tree_version)))
+    return;
+  if (!AcceptAnnouncement(*shard, peer, frame)) return;
   // The reserved port time has passed while a slow handler ran. Grants to other flows must still
   // leave room for these bytes, so they are charged again.
   if ((frame.ungranted_size > 0 || resources_.ports.GetIngress().GetChargedSize() > 0) &&
@@ -198,6 +211,17 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
   }
   AcceptData(*shard, 0, frame.payload);
   if (!is_direct && !shard->HasResult()) monitor_.RecordRequests();
+}
+
+bool Gather::AcceptVersion(Shard& shard, HostId peer, const TreeVersion& version) {
+  if (tree_version_->TryMerge(version)) return true;
+  if (peer != shard.host || shard.receiver) return false;
+  ++services_.metrics.version_conflicts;
+  shard.needs_body = true;
+  shard.EndSilence();
+  scheduler_.QueueRetry(shard);
+  RequestPoll();
+  return false;
 }
 
 Time Gather::ComputeOverdueTime(const Shard& shard) const {
@@ -333,6 +357,10 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
       std::make_unique<Error>(Error{frame.error_code, std::string(AsText(frame.error_message))});
   if (shard->receiver && shard->receiver->GetSender() == peer) shard->receiver.reset();
   if (switcher_.TryFailOver(*shard, peer, frame)) return UpdateDemand();
+  if (frame.run == FailedRun::kNone) {
+    if (auto served = resources_.model.resolver.CheckServed(request_, shard->index); !served)
+      *shard->last_error = std::move(served.error());
+  }
   AddResult(*shard, peer, 0, tl::unexpected(*shard->last_error));
 }
 
@@ -570,6 +598,7 @@ bool Gather::Poll() {
   }
   if (progress_.update || !progress_.results.empty()) {
     result_batch_size_ = std::max(result_batch_size_, progress_.results.size());
+    ReportVersions();
     services_.environment.SendReply(handle_, std::exchange(progress_, {}));
   }
   if (phase_ == Phase::kEnded) return false;
@@ -588,6 +617,15 @@ bool Gather::Poll() {
   }
   if (timeout != timer_.GetTime()) timer_.Set(timeout);
   return true;
+}
+
+void Gather::ReportVersions() {
+  if (!request_.reports_versions || (!request_.IsById() && !tree_version_->IsDecided()) ||
+      reported_version_ == *tree_version_) {
+    return;
+  }
+  reported_version_ = *tree_version_;
+  progress_.versions = {request_.served_version.value_or(""), *tree_version_};
 }
 
 void Gather::RecordOutcome() {

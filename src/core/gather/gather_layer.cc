@@ -4,26 +4,35 @@
 
 namespace coflow {
 
-GatherLayer::GatherLayer(Ports& ports)
-    : outliers_(ports.GetServices(), ports.GetPeers()),
+GatherLayer::GatherLayer(Ports& ports, Directory& directory)
+    : services_(ports.GetServices()),
+      directory_(directory),
+      outliers_(ports.GetServices(), ports.GetPeers()),
       socket_health_(ports.GetServices(), outliers_),
       sender_(ports),
       router_(ports, sender_),
-      server_(ports, router_, sender_, outliers_, socket_health_),
-      lead_(ports, router_, outliers_) {
+      server_(ports, router_, sender_, outliers_, socket_health_, directory),
+      lead_(ports, router_, outliers_, directory) {
   ports.GetTransmitter().SetOutlierSource(
       [this](HostId peer, size_t room) { return outliers_.EncodeFrame(peer, room); });
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
-  const Call* parent = request.parent_call_id == 0
-                           ? nullptr
-                           : server_.FindRunningCall(handle.client, request.parent_call_id);
+  if (request.IsById() && !directory_.IsLoaded())
+    return held_gathers_.Add({handle, uid, std::move(request)});
+  Call* parent = request.parent_call_id == 0
+                     ? nullptr
+                     : server_.FindRunningCall(handle.client, request.parent_call_id);
   return lead_.Start(handle, uid, std::move(request), parent);
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request) {
   return server_.Serve(handle, uid, std::move(request));
+}
+
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
+                                    ServiceUpdateRequest request) {
+  return server_.UpdateService(handle, std::move(request));
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/, AnswerRequest request) {
@@ -35,6 +44,7 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/, Answ
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
                                     StopRequest /*request*/) {
+  held_gathers_.Cancel(handle.client, handle.request_id);
   lead_.Cancel(handle.client, handle.request_id);
   server_.StopServing(handle.client, handle.request_id);
   return {};
@@ -54,6 +64,7 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
 std::vector<ServiceReport> GatherLayer::ListServices() const { return server_.ListServices(); }
 
 void GatherLayer::HandleDisconnect(ClientId client) {
+  held_gathers_.Cancel(client, std::nullopt);
   lead_.Cancel(client, std::nullopt);
   lead_.SetClientSlow(client, false);
   server_.StopServing(client, std::nullopt);
@@ -93,7 +104,16 @@ bool GatherLayer::HandleGrant(HostId peer, const GrantFrame& frame) {
   return sender_.HandleGrant(peer, frame);
 }
 
+void GatherLayer::StartHeldGathers() {
+  while (!held_gathers_.IsEmpty()) {
+    auto [handle, uid, request] = held_gathers_.TakeFirst();
+    if (auto started = HandleRequest(handle, uid, std::move(request)); !started)
+      services_.environment.SendReply(handle, std::move(started.error()));
+  }
+}
+
 bool GatherLayer::Poll() {
+  if (!held_gathers_.IsEmpty() && directory_.IsLoaded()) StartHeldGathers();
   sender_.SendProposals();
   router_.SendProposals();
   server_.Poll();

@@ -6,15 +6,17 @@
 
 #include "core/gather/call_server.h"
 #include "core/gather/gather_lead.h"
+#include "core/gather/held_gathers.h"
 
 namespace coflow {
 
 class GatherLayer {
  public:
-  explicit GatherLayer(Ports& ports);
+  GatherLayer(Ports& ports, Directory& directory);
 
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request);
+  Result<> HandleRequest(RequestHandle handle, uint32_t uid, ServiceUpdateRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, AnswerRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, StopRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, DeferRequest request);
@@ -50,12 +52,17 @@ class GatherLayer {
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 
  private:
+  void StartHeldGathers();
+
+  NodeServices& services_;
+  const Directory& directory_;
   OutlierTable outliers_;
   SocketHealth socket_health_;
   MessageSender sender_;
   RequestRouter router_;
   CallServer server_;
   GatherLead lead_;
+  HeldGathers held_gathers_{services_};
 };
 
 // A frame that only gathers use.

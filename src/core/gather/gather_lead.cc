@@ -12,9 +12,11 @@ constexpr uint64_t kRequestQuotaMultiple = 4;
 
 }  // namespace
 
-GatherLead::GatherLead(Ports& ports, RequestRouter& router, OutlierTable& outliers)
+GatherLead::GatherLead(Ports& ports, RequestRouter& router, OutlierTable& outliers,
+                       Directory& directory)
     : services_(ports.GetServices()),
-      resources_{ports, router, {ports, outliers}, {.keeps_whole_flows = true}} {}
+      directory_(directory),
+      resources_{ports, router, {ports, outliers, directory}, {.keeps_whole_flows = true}} {}
 
 Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
   const NodeOptions& options = services_.options;
@@ -23,7 +25,7 @@ Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
     ReplicaList& replicas = request.shards[index];
     const HostId first_host = replicas.front();
     replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
-                                  [&](HostId host) { return !options.membership->Contains(host); }),
+                                  [&](HostId host) { return !directory_.ContainsHost(host); }),
                    replicas.end());
     if (!replicas.empty()) continue;
     return MakeError(ErrorCode::kInvalidArgument,
@@ -31,7 +33,7 @@ Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
                      index, first_host);
   }
   if (gathers_.size() >= options.max_coflow_count ||
-      shard_counts_.GetTotal() + request.shards.size() > options.max_flow_count) {
+      shard_counts_.GetTotal() + request.GetShardCount() > options.max_flow_count) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "host {} already runs {} gathers of {} shards; the limits are {} and {}",
                      options.host, gathers_.size(), shard_counts_.GetTotal(),
@@ -70,7 +72,7 @@ Duration GatherLead::MeasureAge(ClientId client, const GatherRequest& request) {
 }
 
 Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request,
-                           const Call* parent) {
+                           Call* parent) {
   if (auto checked = CheckRequest(uid, request); !checked) return checked;
   if (gathers_by_handle_.contains({handle.client, handle.request_id})) {
     return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
@@ -81,6 +83,12 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     if (!resident) return tl::unexpected(resident.error());
     payload = std::move(*resident);
   }
+  request.service_owner_uid = request.service_owner_uid.value_or(uid);
+  std::shared_ptr<TreeVersion> parent_version = parent != nullptr ? parent->tree_version : nullptr;
+  if (!parent_version) parent_version = std::make_shared<TreeVersion>(request.tree_version);
+  if (parent != nullptr) parent->tree_version = parent_version;
+  auto tree_version = resources_.model.resolver.Resolve(request, std::move(parent_version));
+  if (!tree_version) return tl::unexpected(std::move(tree_version.error()));
   request.deadline = std::min(request.deadline, services_.now + request.timeout);
   const Time deadline = request.deadline;
   ++services_.metrics.gathers_started;
@@ -101,7 +109,7 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   shard_counts_.Add(uid, request.shards.size());
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
   auto gather = std::make_unique<Gather>(resources_, id, handle, query, std::move(request),
-                                         std::move(history));
+                                         std::move(history), std::move(*tree_version));
   request_bytes_by_uid_[uid] += gather->SumRequestBytes();
   gathers_by_handle_[{handle.client, handle.request_id}] = gather.get();
   if (parent != nullptr) {

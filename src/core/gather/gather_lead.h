@@ -13,10 +13,10 @@ namespace coflow {
 
 class GatherLead {
  public:
-  GatherLead(Ports& ports, RequestRouter& router, OutlierTable& outliers);
+  GatherLead(Ports& ports, RequestRouter& router, OutlierTable& outliers, Directory& directory);
 
   // `parent` is the running call that the gather is nested in, or null.
-  Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, const Call* parent);
+  Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, Call* parent);
   void UpdateNestedGathers(const ParentUpdate& update);
   std::vector<NestedDemotion> TakeNestedDemotions() {
     return std::exchange(resources_.nested_demotions, {});
@@ -53,6 +53,7 @@ class GatherLead {
   [[nodiscard]] bool HasPlanSlot(uint32_t uid, Time deadline);
 
   NodeServices& services_;
+  const Directory& directory_;
   GatherResources resources_;
   std::map<ServiceName, std::shared_ptr<ServiceHistory>, ServiceNameLess> histories_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Gather>> gathers_;

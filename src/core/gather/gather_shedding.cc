@@ -45,7 +45,8 @@ std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& 
   const uint32_t shard_count = request.shards.size();
   if (!query.host_thresholds.empty()) {
     const ServiceKey service =
-        ComputeServiceKey(request.service_owner_uid.value_or(query.uid), request.service);
+        ComputeServiceKey(request.service_owner_uid.value_or(query.uid), request.service,
+                          request.served_version.value_or(""));
     uint32_t spare_count = shard_count - CountRequiredReplies(request, shard_count);
     for (const ReplicaList& replicas : request.shards) {
       const auto is_overloaded = [&](HostId host) { return query.CheckHost(host).has_value(); };

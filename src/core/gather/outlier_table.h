@@ -19,8 +19,10 @@ namespace coflow {
 // A hash of a service's owner and name.
 using ServiceKey = uint64_t;
 
-inline ServiceKey ComputeServiceKey(uint32_t owner_uid, std::string_view name) {
-  return ComputeChecksum(AsBytes(name)) + owner_uid;
+inline ServiceKey ComputeServiceKey(uint32_t owner_uid, std::string_view name,
+                                    std::string_view version = {}) {
+  return ComputeChecksum(AsBytes(name)) + owner_uid +
+         (version.empty() ? 0 : ComputeChecksum(AsBytes(version)));
 }
 
 // A host, or one service on it.

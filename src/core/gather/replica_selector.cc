@@ -1,5 +1,6 @@
 #include "core/gather/replica_selector.h"
 
+#include <bit>
 #include <cmath>
 
 namespace coflow {
@@ -138,6 +139,33 @@ std::optional<uint8_t> ReplicaSelector::Select(const SelectionTerms& terms,
     ProbeSkippedHost(replicas[index]);
   }
   return std::nullopt;
+}
+
+std::optional<uint8_t> ReplicaSelector::SelectPreferred(const SelectionTerms& terms,
+                                                        const ReplicaList& replicas,
+                                                        uint32_t offset, ReplicaSet preferred) {
+  ReplicaList hosts;
+  std::array<uint8_t, kMaxReplicaCount> indexes{};
+  for (; preferred != 0; preferred &= preferred - 1) {
+    indexes[hosts.size()] = std::countr_zero(preferred);
+    hosts.push_back(replicas[std::countr_zero(preferred)]);
+  }
+  if (hosts.empty()) return std::nullopt;
+  size_t position = offset % hosts.size();
+  if (!IsAvoided(terms, hosts[position])) return indexes[position];
+  position = Select(terms, hosts, offset, /*excluded=*/0).value_or(position);
+  if (std::generate_canonical<double, 32>(services_.random) <
+      GetStanding(terms, hosts[position]).turn_share) {
+    return indexes[position];
+  }
+  ProbeSkippedHost(hosts[position]);
+  return std::nullopt;
+}
+
+bool ReplicaSelector::CheckReachable(HostId host) {
+  if (!prober_.IsSilent(host)) return true;
+  ProbeSkippedHost(host);
+  return false;
 }
 
 Duration ReplicaSelector::GetDelay(ServiceKey service, HostId host) const {

@@ -13,10 +13,6 @@
 
 namespace coflow {
 
-// A set of indexes in a ReplicaList, with the first replica in the lowest bit.
-using ReplicaSet = uint8_t;
-static_assert(kMaxReplicaCount <= 8);
-
 // What the choice of a replica depends on in one gather.
 struct SelectionTerms {
   ServiceKey service = 0;
@@ -27,6 +23,8 @@ struct SelectionTerms {
   bool has_spare_time = true;
   // Whether most replicas of the gather's first shards were outliers when it started.
   bool are_most_avoided = false;
+  // False while the replicas in the lead's zone lack the capacity for all of its gathers.
+  bool prefers_own_zone = true;
 };
 
 class ReplicaSelector {
@@ -43,6 +41,11 @@ class ReplicaSelector {
   // The index of the replica to use, starting from `offset`; absent if all are in `excluded`.
   std::optional<uint8_t> Select(const SelectionTerms& terms, const ReplicaList& replicas,
                                 uint32_t offset, ReplicaSet excluded);
+  // The same among the replicas in `preferred`; absent unless one is healthy enough for this turn.
+  std::optional<uint8_t> SelectPreferred(const SelectionTerms& terms, const ReplicaList& replicas,
+                                         uint32_t offset, ReplicaSet preferred);
+  // False if `host` is silent. The caller then skips it, so it is probed instead.
+  bool CheckReachable(HostId host);
 
   // Whether a replica outside `excluded` is healthy, or is at least much better than `host`.
   bool HasBetterReplica(const SelectionTerms& terms, const ReplicaList& replicas, HostId host,

@@ -65,6 +65,7 @@ bool ReplicaSwitcher::TryMove(Shard& shard) {
 
 // The host does not get to the call soon, so another replica adds no load.
 bool ReplicaSwitcher::TryLeaveHost(Shard& shard, bool is_silent) {
+  table_.AddNewReplicas(shard, model_.resolver, request_);
   const ReplicaSet replica = table_.GetReplicaSet(shard, shard.host);
   // A replica that is asked after a crash acknowledges at once, unless it was dead before.
   if (is_silent && !peers_.HasShutDown(shard.host) &&
@@ -124,6 +125,7 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
       std::min(shard.nested_failover_count + frame.nested_failover_count, kMaxFailoverCount);
   if (!IsReplicaSpecific(code)) return false;
   if (host != shard.host) return true;
+  table_.AddNewReplicas(shard, model_.resolver, request_);
   const bool has_run = frame.run != FailedRun::kNone;
   // In a rolling restart, the replicas that were stopping earlier have returned by now. A nested
   // gather leaves the rest of the failovers to its parent.

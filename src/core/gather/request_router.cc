@@ -1,14 +1,17 @@
 #include "core/gather/request_router.h"
 
+#include <bit>
+
 #include "base/error.h"
 #include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
 
-// Upper bounds on the encoded sizes, apart from the service's name and the payload.
+// Upper bounds on the encoded sizes, apart from those of GetNameSize and the payload.
 constexpr size_t kMaxRequestHeaderBytes = 121;
 constexpr size_t kMaxTargetBytes = 5;
+constexpr size_t kMinPlaintextBytes = 576 - kIpUdpBytes - kEnvelopeBytes;
 constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 // Nothing acknowledges a payload or ends a gather reliably. So a relay's payloads without a renewal
 // are freed after this time. The lead can send them again.
@@ -17,6 +20,16 @@ constexpr Duration kIdleTimeout = 500ms;
 // stays while downloads take less memory than is free.
 constexpr Duration kDownloadTimeout = 2s;
 constexpr double kRelayQuotaShare = 0.25;
+
+size_t GetNameSize(const RequestBody& body) {
+  return body.service.size() +
+         (body.addressing == Addressing::kByHost ? 0 : 4 + body.version.size());
+}
+
+size_t GetTargetSize(const RequestBody& body, uint64_t shard_id) {
+  const size_t id_size = (std::bit_width(shard_id | 1) + 6) / 7;
+  return kMaxTargetBytes + (body.addressing == Addressing::kById ? id_size : 0);
+}
 
 FlowId GetRequestFlowId(const RequestFrame& frame) {
   return kFirstRequestFlowId + frame.targets.front().shard_index;
@@ -41,10 +54,18 @@ RequestRouter::Download::Download(RequestRouter& owner, DownloadId id, HostId pe
 RequestRouter::RequestRouter(Ports& ports, MessageSender& sender)
     : ports_(ports), services_(ports.GetServices()), sender_(sender) {}
 
-size_t RequestRouter::GetMaxInlineSize(HostId peer, size_t target_count,
-                                       size_t service_size) const {
-  return ports_.GetTransmitter().GetMaxPlaintextSize(peer) - kMaxRequestHeaderBytes - service_size -
-         target_count * kMaxTargetBytes;
+size_t RequestRouter::GetMaxInlineSize(HostId peer, const RequestBody& body,
+                                       const TargetList& targets) const {
+  size_t size = kMaxRequestHeaderBytes + GetNameSize(body);
+  if (body.tree_version) size += 1 + kMaxTreeVersionBytes;
+  for (const CallTarget& target : targets) size += GetTargetSize(body, target.shard_id);
+  return ports_.GetTransmitter().GetMaxPlaintextSize(peer) - size;
+}
+
+size_t RequestRouter::GetMaxTargetCount(const RequestBody& body, uint64_t max_shard_id) {
+  const size_t room =
+      kMinPlaintextBytes - kMaxRequestHeaderBytes - GetNameSize(body) - 1 - kMaxTreeVersionBytes;
+  return std::min(room / GetTargetSize(body, max_shard_id), kMaxTargetCount);
 }
 
 void RequestRouter::Send(HostId peer, const RequestFrame& frame, PayloadRef& payload,
@@ -52,7 +73,7 @@ void RequestRouter::Send(HostId peer, const RequestFrame& frame, PayloadRef& pay
   Transmitter& transmitter = ports_.GetTransmitter();
   if (!frame.body) return transmitter.Post(peer, frame);
   const RequestBody& body = *frame.body;
-  if (body.payload.size() <= GetMaxInlineSize(peer, frame.targets.size(), body.service.size())) {
+  if (body.payload.size() <= GetMaxInlineSize(peer, body, frame.targets)) {
     return transmitter.SendWithPayload(peer, kControlQueue, frame, {});
   }
   if (!payload) payload = MemoryPayload::Copy(body.payload);

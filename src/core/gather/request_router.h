@@ -82,9 +82,11 @@ class RequestRouter {
   // Sends the ingress port's proposals to their leads. Call it after each Poll of that port.
   void SendProposals();
 
-  // The largest payload that surely fits in a frame to `peer` with these targets and this service.
-  [[nodiscard]] size_t GetMaxInlineSize(HostId peer, size_t target_count,
-                                        size_t service_size) const;
+  // The largest payload that surely fits in a frame to `peer` with `body` and `targets`.
+  [[nodiscard]] size_t GetMaxInlineSize(HostId peer, const RequestBody& body,
+                                        const TargetList& targets) const;
+  // How many targets a frame with `body` can have on any path.
+  static size_t GetMaxTargetCount(const RequestBody& body, uint64_t max_shard_id);
 
  private:
   using DownloadId = std::pair<CoflowKey, FlowId>;

@@ -13,7 +13,8 @@ constexpr uint32_t kImmediateAckDelayUs = 1;
 
 RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,
                              const Demand& demand, const GatherId& id, const GatherRequest& request,
-                             const ShardTable& table, uint32_t caller_uid)
+                             const ShardTable& table, uint32_t caller_uid,
+                             const TreeVersion& tree_version)
     : services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       peers_(ports.GetPeers()),
@@ -23,6 +24,7 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
       demand_(demand),
       id_(id),
       request_(request),
+      tree_version_(tree_version),
       body_{.service = AsBytes(request.service),
             .service_owner_uid = request.service_owner_uid.value_or(caller_uid),
             .caller_uid = caller_uid,
@@ -32,7 +34,13 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
             .shard_count = table.GetSize(),
             .sibling_count = request.sibling_count,
             .shedding_rank = request.shedding_rank.value_or(SheddingRank{}),
-            .failover_count = request.failover_count} {
+            .failover_count = request.failover_count,
+            .addressing = request.IsById()  ? Addressing::kById
+                          : request.version ? Addressing::kByHostAndVersion
+                                            : Addressing::kByHost,
+            .version = request.served_version.value_or("")} {
+  max_target_count_ = RequestRouter::GetMaxTargetCount(
+      body_, request.IsById() ? std::ranges::max(request.shard_ids) : 0);
   const uint32_t shard_count = table.GetSize();
   uint64_t upload_size = 0;
   for (const PayloadRef& payload : request.requests) {
@@ -43,7 +51,7 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
       1 + (is_shared ? ComputePayloadWork(services_, upload_size).datagram_count : 0);
   if (shard_count * datagrams_per_shard >= services_.options.gather.min_relayed_datagram_count) {
     // With groups of this size, the lead and each relay send equally many datagrams.
-    relay_group_size_ = std::min<size_t>(std::lround(std::sqrt(shard_count)), kMaxTargetCount);
+    relay_group_size_ = std::min<size_t>(std::lround(std::sqrt(shard_count)), max_target_count_);
   }
   if (is_shared) upload_size *= shard_count / relay_group_size_ + relay_group_size_;
   upload_time_ = ports.GetEgress().GetPortTime(ComputePayloadWork(services_, upload_size));
@@ -62,7 +70,7 @@ size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
   for (size_t index = 0; index < count; ++index) {
     if (selector_.NeedsDirectFrames(targets[index].host)) count = std::max<size_t>(index, 1);
   }
-  while (count < std::min(targets.size(), kMaxTargetCount) &&
+  while (count < std::min(targets.size(), max_target_count_) &&
          targets[count].host == targets[count - 1].host) {
     ++count;
   }
@@ -97,6 +105,14 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
 RequestBody& RequestWriter::AddBody(RequestFrame& frame) const {
   RequestBody& body = frame.body.emplace(body_);
   body.payload = GetPayload(frame.targets.front().shard_index)->GetResidentBytes();
+  if (body.addressing == Addressing::kById) {
+    for (CallTarget& target : frame.targets)
+      target.shard_id = request_.shard_ids[target.shard_index];
+  }
+  const bool is_implied =
+      body.addressing == Addressing::kById && tree_version_.version == body.version &&
+      (!body.version.empty() || tree_version_.service == table_.GetServiceKey());
+  if (!is_implied && tree_version_.IsDecided()) body.tree_version = tree_version_;
   for (size_t index = 0; table_.HasReplicas() && index < frame.targets.size(); ++index) {
     const Shard& shard = table_.GetShards()[frame.targets[index].shard_index];
     body.declinable_targets |= uint64_t{table_.IsDeclinable(shard)} << index;
@@ -138,14 +154,15 @@ void RequestWriter::SendRetry(Shard& shard, const ReplyGrant& grant) {
   RequestFrame frame = MakeFrame(grant);
   frame.is_retry = !shard.needs_body;
   frame.targets = {{shard.host, shard.index}};
+  RequestBody& body = AddBody(frame);
+  body.failover_count = std::min(body.failover_count + shard.CountFailovers(), kMaxFailoverCount);
+  if (shard.crashed_replicas != 0) body.ack_delay_us = kImmediateAckDelayUs;
+  if ((shard.declining_replicas & table_.GetReplicaSet(shard, shard.host)) != 0)
+    body.declinable_targets = 0;
   // A large payload is sent again only once the host says that it lacks it.
-  if (shard.needs_body || GetPayload(shard.index)->GetSize() <=
-                              router_.GetMaxInlineSize(shard.host, 1, body_.service.size())) {
-    RequestBody& body = AddBody(frame);
-    body.failover_count = std::min(body.failover_count + shard.CountFailovers(), kMaxFailoverCount);
-    if (shard.crashed_replicas != 0) body.ack_delay_us = kImmediateAckDelayUs;
-    if ((shard.declining_replicas & table_.GetReplicaSet(shard, shard.host)) != 0)
-      body.declinable_targets = 0;
+  if (!shard.needs_body &&
+      body.payload.size() > router_.GetMaxInlineSize(shard.host, body, frame.targets)) {
+    frame.body.reset();
   }
   if (shard.needs_body) shard.expects_ack = CanAcknowledge(shard.host);
   SendFrame(frame);

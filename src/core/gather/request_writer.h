@@ -15,10 +15,10 @@ struct ReplyGrant {
 
 class RequestWriter {
  public:
-  // `demand` supplies the gather's current status.
+  // `demand` and `tree_version` supply the gather's current status and version.
   RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,
                 const Demand& demand, const GatherId& id, const GatherRequest& request,
-                const ShardTable& table, uint32_t caller_uid);
+                const ShardTable& table, uint32_t caller_uid, const TreeVersion& tree_version);
   RequestWriter(const RequestWriter&) = delete;
   RequestWriter& operator=(const RequestWriter&) = delete;
   ~RequestWriter() { router_.StopUploads(id_.GetKey()); }
@@ -74,7 +74,9 @@ class RequestWriter {
   const Demand& demand_;
   const GatherId id_;
   const GatherRequest& request_;
+  const TreeVersion& tree_version_;
   RequestBody body_;  // Without a payload.
+  size_t max_target_count_ = kMaxTargetCount;
   bool is_hedge_ = request_.is_hedge;
   ReplyGrant last_grant_;
   size_t relay_group_size_ = 1;

@@ -1,24 +1,26 @@
 #pragma once
 
 #include "core/gather/budgets.h"
-#include "core/gather/replica_selector.h"
+#include "core/gather/shard_resolver.h"
 #include "core/port/ports.h"
 
 namespace coflow {
 
 // What the gathers of one lead learn together about the responses of other hosts.
 struct ResponseModel {
-  ResponseModel(Ports& ports, OutlierTable& outlier_table)
+  ResponseModel(Ports& ports, OutlierTable& outlier_table, Directory& directory)
       : outliers(outlier_table),
         delays(ports.GetTransmitter().GetRtt()),
         prober(ports.GetServices(), ports.GetPeers(), outliers, delays),
         selector(ports.GetServices(), ports.GetPeers(), outliers, prober),
+        resolver(ports.GetServices(), directory, selector),
         hedge_budget(ports.GetServices().options.gather) {}
 
   OutlierTable& outliers;
   DelayModel delays;
   HostProber prober;
   ReplicaSelector selector;
+  ShardResolver resolver;
   RetryBudget retry_budget;
   HedgeBudget hedge_budget;
 };

@@ -42,7 +42,11 @@ class ServiceHealth {
   // Another replica has answered a call for which the handler here has returned an error.
   void RecordOvertakenError();
 
+  void SetKey(ServiceKey key) { key_ = key; }
   [[nodiscard]] ServiceKey GetKey() const { return key_; }
+  [[nodiscard]] bool IsFaulty() const {
+    return overtaken_share_ > kGatherTuning.health.max_late_share;
+  }
   [[nodiscard]] bool IsStalled() const;
   // The same, and reports a stall.
   bool CheckStall();
@@ -59,15 +63,12 @@ class ServiceHealth {
     kCleared,    // So has a trial, and its other replica was no better.
   };
 
-  [[nodiscard]] bool IsFaulty() const {
-    return overtaken_share_ > kGatherTuning.health.max_late_share;
-  }
   [[nodiscard]] Duration ComputeStallTimeout() const;
   void RecordOvertaken(Duration run_time, Duration delay);
 
   const NodeServices& services_;
   OutlierTable& outliers_;
-  const ServiceKey key_;
+  ServiceKey key_;
   std::optional<Time> busy_time_;  // Since then all workers are busy, and none has finished.
   Duration expected_time_{};
   std::optional<Duration> max_gap_;  // The longest recent such period.

@@ -4,13 +4,6 @@
 #include "base/error.h"
 
 namespace coflow {
-namespace {
-
-void AppendCalls(std::vector<Call*>& calls, const std::vector<Call*>& more_calls) {
-  calls.insert(calls.end(), more_calls.begin(), more_calls.end());
-}
-
-}  // namespace
 
 Result<> ServiceTable::Register(RequestHandle handle, uint32_t uid, ServeRequest request) {
   // Without the time, a renewal could restore an access list that a newer process has replaced.
@@ -21,27 +14,119 @@ Result<> ServiceTable::Register(RequestHandle handle, uint32_t uid, ServeRequest
                      request.service);
   }
   const auto registration_count = std::ranges::count(
-      registrations_, uid, [](const auto& entry) { return entry.second->first.first; });
+      registrations_, uid, [](const auto& entry) { return entry.second->owner_uid; });
   if (std::cmp_greater_equal(registration_count, kMaxRegistrationsPerUser)) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "uid {} already has {} registrations of services on host {}", uid,
                      kMaxRegistrationsPerUser, services_.options.host);
   }
-  const auto [position, is_new] = registrations_.try_emplace({handle.client, handle.request_id});
-  if (!is_new) {
+  if (registrations_.contains({handle.client, handle.request_id}))
     return MakeError(ErrorCode::kConflict, "request_id {} names a service", handle.request_id);
-  }
-  const ServiceKey key = ComputeServiceKey(uid, request.service);
-  position->second =
-      services_by_name_
-          .try_emplace({uid, request.service}, services_, changed_services_, outliers_, key)
-          .first;
+  ApplyUpdate({}, request);
+  if (auto published = Publish(++last_service_id_, uid, request); !published) return published;
+  ReplyWhenPublished(handle, request);
+  std::list<Service>& namesakes = services_by_name_[{uid, request.service}];
+  const auto shared = std::ranges::find_if(namesakes, [&](const Service& service) {
+    return !request.has_own_queue && !service.declaration.has_own_queue;
+  });
+  Service& service = shared != namesakes.end()
+                         ? *shared
+                         : namesakes.emplace_back(services_, changed_services_, outliers_,
+                                                  last_service_id_, uid, request);
+  registrations_[{handle.client, handle.request_id}] = &service;
+  services_by_id_[service.id] = &service;
+  const ServiceKey key = service.health.GetKey();
   if (ended_services_.erase(key) > 0) outliers_.ReportRestart(key);
-  Service& service = position->second->second;
-  services_by_key_[key] = &service;
   service.pool.Register(handle, std::move(request));
   service.RequestPoll();
   return {};
+}
+
+Result<std::vector<Call*>> ServiceTable::Update(RequestHandle handle,
+                                                ServiceUpdateRequest request) {
+  const auto found = registrations_.find({handle.client, request.registration_id});
+  if (found == registrations_.end() || found->second->pool.GetWorkerCount() == 0)
+    return MakeError(ErrorCode::kNotFound, "the registration to update has been stopped");
+  Service& service = *found->second;
+  if (!service.declaration.has_own_queue) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "service {:?} cannot be updated, because it was registered with neither "
+                     "shard_ids nor a version",
+                     service.declaration.service);
+  }
+  ServeRequest declaration = service.declaration;
+  ApplyUpdate(std::move(request.update), declaration);
+  if (auto published = Publish(service.id, service.owner_uid, declaration); !published)
+    return tl::unexpected(std::move(published.error()));
+  ReplyWhenPublished(handle, declaration);
+  std::swap(declaration, service.declaration);
+  service.health.SetKey(service.ComputeKey());
+  std::vector<Call*> calls;
+  RerouteCalls(service, declaration.options.version, calls);
+  return calls;
+}
+
+Result<> ServiceTable::Publish(uint64_t service_id, uint32_t uid, const ServeRequest& declaration) {
+  const ServeOptions& options = declaration.options;
+  if (!is_publishing_ || options.shard_ids.empty()) {
+    directory_.RemoveRegistration(service_id);
+    return {};
+  }
+  return directory_.SetRegistration(
+      service_id, {uid, declaration.service, options.version, options.weight, options.shard_ids});
+}
+
+// A process that has this reply may tell another to give up the shards.
+void ServiceTable::ReplyWhenPublished(RequestHandle handle, const ServeRequest& declaration) {
+  auto reply = [this, handle] { services_.environment.SendReply(handle, Done{}); };
+  declaration.has_shard_ids ? directory_.RunWhenPublished(reply) : reply();
+}
+
+void ServiceTable::SetPublishing(bool is_publishing) {
+  if (std::exchange(is_publishing_, is_publishing) == is_publishing) return;
+  for (const auto& [handle, service] : registrations_) {
+    if (service->pool.GetWorkerCount() == 0) continue;
+    if (auto published = Publish(service->id, service->owner_uid, service->declaration); !published)
+      services_.environment.LogWarning(published.error().message);
+  }
+}
+
+ServiceTable::ServiceMap::iterator ServiceTable::FindNamesakes(const Service& service) {
+  return services_by_name_.find(ServiceNameView(service.owner_uid, service.declaration.service));
+}
+
+void ServiceTable::RerouteCalls(Service& service, std::string_view version,
+                                std::vector<Call*>& unserved_calls) {
+  std::list<Service>& namesakes = FindNamesakes(service)->second;
+  for (Call* call : service.queue.TakeCalls()) {
+    const Result<CallRoute> route =
+        RouteCall(namesakes, {call->spec.owner_uid, version, call->shard_id, !call->shard_id},
+                  services_.options.host);
+    // A call that had no declared shard may still name one in its payload.
+    if (!route || route->shard_id != call->shard_id) {
+      unserved_calls.push_back(call);
+      continue;
+    }
+    call->service = route->service;
+    call->service_id = route->service->id;
+    call->service->queue.Insert(*call);
+    call->service->RequestPoll();
+  }
+}
+
+void ServiceTable::EraseService(Service& service) {
+  std::erase(changed_services_, &service);
+  services_by_id_.erase(service.id);
+  directory_.RemoveRegistration(service.id);
+  const ServiceKey key = service.health.GetKey();
+  const auto entry = FindNamesakes(service);
+  std::list<Service>& namesakes = entry->second;
+  namesakes.remove_if([id = service.id](const Service& other) { return other.id == id; });
+  if (std::ranges::none_of(namesakes, [&](auto& other) { return other.health.GetKey() == key; })) {
+    if (ended_services_.size() == kMaxRegistrationsPerUser) ended_services_.clear();
+    ended_services_.insert(key);
+  }
+  if (namesakes.empty()) services_by_name_.erase(entry);
 }
 
 ServiceTable::RegistrationRange ServiceTable::FindRegistrations(
@@ -53,9 +138,11 @@ ServiceTable::RegistrationRange ServiceTable::FindRegistrations(
 std::vector<Call*> ServiceTable::Retire(ClientId client, std::optional<uint64_t> request_id) {
   std::vector<Call*> calls;
   for (const auto& [handle, entry] : FindRegistrations(client, request_id)) {
-    Service& service = entry->second;
+    Service& service = *entry;
     service.pool.Retire({client, handle.second});
-    if (service.pool.GetWorkerCount() == 0) AppendCalls(calls, service.queue.TakeCalls());
+    directory_.RemoveRegistration(service.id);
+    if (service.pool.GetWorkerCount() == 0)
+      RerouteCalls(service, service.declaration.options.version, calls);
   }
   return calls;
 }
@@ -65,7 +152,7 @@ std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint6
   std::vector<Call*> calls;
   const auto registrations = FindRegistrations(client, request_id);
   for (const auto& [handle, entry] : registrations) {
-    Service& service = entry->second;
+    Service& service = *entry;
     // A client that stops gracefully has not started the calls that it leaves. Those of another
     // may have crashed it, so no further process of this host gets them.
     const bool is_graceful = !service.pool.Retire({client, handle.second});
@@ -79,54 +166,41 @@ std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint6
       service.queue.Insert(*call);
       service.RequestPoll();
     }
-    if (service.pool.GetWorkerCount() == 0) AppendCalls(calls, service.queue.TakeCalls());
-    if (service.pool.HasRegistrations()) continue;
-    std::erase(changed_services_, &service);
-    if (ended_services_.size() == kMaxRegistrationsPerUser) ended_services_.clear();
-    ended_services_.insert(service.health.GetKey());
-    services_by_key_.erase(service.health.GetKey());
-    services_by_name_.erase(entry);
+    if (service.pool.GetWorkerCount() == 0)
+      RerouteCalls(service, service.declaration.options.version, calls);
+    if (!service.pool.HasRegistrations()) EraseService(service);
   }
   registrations_.erase(registrations.begin(), registrations.end());
   return calls;
 }
 
-Result<Service*> ServiceTable::Authorize(ServiceNameView name, uint32_t caller_uid) {
+Result<CallRoute> ServiceTable::Route(const RequestBody& body, const CallTarget& target) {
   const HostId host = services_.options.host;
+  const ServiceNameView name(body.service_owner_uid, AsText(body.service));
   const auto found = services_by_name_.find(name);
   if (found == services_by_name_.end()) {
-    return MakeError(ErrorCode::kNotFound, "uid {} does not serve {:?} on host {}", name.first,
-                     name.second, host);
+    return MakeError(
+        ErrorCode::kNotFound, "uid {} does not serve {}{:?} on host {}", name.first,
+        body.addressing == Addressing::kById ? fmt::format("shard {} of ", target.shard_id) : "",
+        name.second, host);
   }
-  const AccessList* list = found->second.pool.FindAccessList();
-  if (list == nullptr) {
-    return MakeError(ErrorCode::kUnavailable, "service {:?} of uid {} is stopping on host {}",
-                     name.second, name.first, host);
+  // The header of the payload need not be decoded if it cannot matter.
+  Service& first = found->second.front();
+  if (body.addressing == Addressing::kByHost && found->second.size() == 1 &&
+      !first.declaration.has_own_queue) {
+    return AuthorizeCall(first, body.caller_uid, host).map([&] { return CallRoute{&first}; });
   }
-  if (caller_uid == 0 || caller_uid == name.first) return &found->second;
-  if (const AccessList* awaited = found->second.pool.FindAwaitedAccessList();
-      awaited != nullptr && awaited->Allows(caller_uid) != list->Allows(caller_uid)) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "the process that decides whether uid {} may call service {:?} of uid {} on "
-                     "host {} has not reconnected",
-                     caller_uid, name.second, name.first, host);
-  }
-  if (!list->Allows(caller_uid)) {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     "uid {} may not call service {:?} of uid {} on host {}", caller_uid,
-                     name.second, name.first, host);
-  }
-  return &found->second;
+  return RouteCall(found->second, ReadCallAddress(body, target), host);
 }
 
-Service* ServiceTable::Find(ServiceKey key) {
-  const auto found = services_by_key_.find(key);
-  return found == services_by_key_.end() ? nullptr : found->second;
+Service* ServiceTable::Find(uint64_t service_id) {
+  const auto found = services_by_id_.find(service_id);
+  return found == services_by_id_.end() ? nullptr : found->second;
 }
 
 Service* ServiceTable::FindServiceOfCall(ClientId client, uint64_t call_id) {
   for (const auto& [handle, entry] : FindRegistrations(client, std::nullopt)) {
-    if (entry->second.pool.HasDelivered(client, call_id)) return &entry->second;
+    if (entry->pool.HasDelivered(client, call_id)) return entry;
   }
   return nullptr;
 }
@@ -157,12 +231,21 @@ WorkerEvents ServiceTable::Poll() {
 
 std::vector<ServiceReport> ServiceTable::ListServices() const {
   std::vector<ServiceReport> reports;
-  for (const auto& [name, service] : services_by_name_) {
-    ServiceReport& report = reports.emplace_back(ServiceReport{name.second, name.first});
-    service.pool.FillReport(report);
-    report.queued_count += service.queue.GetSize();
-    report.is_stalled = service.health.IsStalled();
-    report.is_outlier = service.health.IsOutlier();
+  for (const auto& [name, namesakes] : services_by_name_) {
+    std::map<std::string_view, ServiceReport> reports_by_version;
+    for (const Service& service : namesakes) {
+      const ServeOptions& options = service.declaration.options;
+      ServiceReport& report =
+          reports_by_version
+              .try_emplace(options.version, ServiceReport{name.second, name.first, options.version})
+              .first->second;
+      service.pool.FillReport(report);
+      report.shard_count += options.shard_ids.size();
+      report.queued_count += service.queue.GetSize();
+      report.is_stalled |= service.health.IsStalled();
+      report.is_outlier |= service.health.IsOutlier();
+    }
+    for (auto& [version, report] : reports_by_version) reports.push_back(std::move(report));
   }
   return reports;
 }

@@ -1,4 +1,4 @@
-// The services that local clients have registered, and who may call them.
+// The services that local clients have registered.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -7,50 +7,35 @@
 
 #include <map>
 
+#include "core/directory/directory.h"
+#include "core/gather/call_routing.h"
 #include "core/gather/service_name.h"
-#include "core/gather/worker_queue.h"
 
 namespace coflow {
-
-struct Service {
-  Service(NodeServices& services, std::vector<Service*>& changed, OutlierTable& outliers,
-          ServiceKey key)
-      : changed_services(changed),
-        user_loads(services),
-        health(services, outliers, key),
-        pool(services, user_loads, health),
-        queue(services, pool, user_loads, [this] { RequestPoll(); }) {}
-
-  void RequestPoll() {
-    if (!std::exchange(is_poll_due, true)) changed_services.push_back(this);
-  }
-
-  std::vector<Service*>& changed_services;
-  bool is_poll_due = false;
-  UserLoads user_loads;
-  ServiceHealth health;
-  WorkerPool pool;
-  WorkerQueue queue;
-};
 
 class ServiceTable {
  public:
   static constexpr size_t kMaxRegistrationsPerUser = 1024;
 
-  ServiceTable(NodeServices& services, OutlierTable& outliers)
-      : services_(services), outliers_(outliers) {}
+  ServiceTable(NodeServices& services, OutlierTable& outliers, Directory& directory)
+      : services_(services), outliers_(outliers), directory_(directory) {}
 
+  // Unless they fail, these two reply to `handle` once the change is published.
   Result<> Register(RequestHandle handle, uint32_t uid, ServeRequest request);
+  // Returns the queued calls for shards or a version that this host no longer serves.
+  Result<std::vector<Call*>> Update(RequestHandle handle, ServiceUpdateRequest request);
   // These apply to the registration of one request of `client`, or to all of its registrations.
   // They return the unanswered calls that no worker is left to answer.
   std::vector<Call*> Retire(ClientId client, std::optional<uint64_t> request_id);
   // `on_requeue` gets each delivered call before it returns to the queue.
   std::vector<Call*> Unregister(ClientId client, std::optional<uint64_t> request_id,
                                 absl::FunctionRef<void(Call&)> on_requeue);
-  // Fails unless the service has workers and `caller_uid` may call it.
-  Result<Service*> Authorize(ServiceNameView name, uint32_t caller_uid);
+  // Adds all shards to the directory, or removes them. They are there by default.
+  void SetPublishing(bool is_publishing);
+  // Fails unless a service has workers for the call, and its caller may use them.
+  Result<CallRoute> Route(const RequestBody& body, const CallTarget& target);
   // Null unless the service has a registration.
-  Service* Find(ServiceKey key);
+  Service* Find(uint64_t service_id);
 
   // These pass a message of `client` to the service whose call it concerns; see WorkerPool.
   // Null unless `client` has been given the call, and has not answered it.
@@ -64,8 +49,8 @@ class ServiceTable {
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 
  private:
-  using ServiceMap = std::map<ServiceName, Service, ServiceNameLess>;
-  using RegistrationMap = std::map<std::pair<ClientId, uint64_t>, ServiceMap::iterator>;
+  using ServiceMap = std::map<ServiceName, std::list<Service>, ServiceNameLess>;
+  using RegistrationMap = std::map<std::pair<ClientId, uint64_t>, Service*>;
 
   // Clang 14 cannot instantiate the std::ranges::subrange of libstdc++ 12.
   struct RegistrationRange {
@@ -77,13 +62,25 @@ class ServiceTable {
   };
 
   RegistrationRange FindRegistrations(ClientId client, std::optional<uint64_t> request_id);
+  // The services that have the owner and the name of `service`, which is one of them.
+  ServiceMap::iterator FindNamesakes(const Service& service);
+  // Gives each queued call of `service` to the best service for its shard and `version`. Appends
+  // those that have none to `unserved_calls`.
+  void RerouteCalls(Service& service, std::string_view version, std::vector<Call*>& unserved_calls);
+  void EraseService(Service& service);
+  // Makes the directory show `declaration` for the service. It changes nothing if it fails.
+  Result<> Publish(uint64_t service_id, uint32_t uid, const ServeRequest& declaration);
+  void ReplyWhenPublished(RequestHandle handle, const ServeRequest& declaration);
 
   NodeServices& services_;
   OutlierTable& outliers_;
+  Directory& directory_;
+  bool is_publishing_ = true;
   absl::flat_hash_set<ServiceKey> ended_services_;  // They start slowly if they return.
   std::vector<Service*> changed_services_;
   ServiceMap services_by_name_;
-  absl::flat_hash_map<ServiceKey, Service*> services_by_key_;
+  absl::flat_hash_map<uint64_t, Service*> services_by_id_;
+  uint64_t last_service_id_ = 0;
   RegistrationMap registrations_;  // By client and request id.
 };
 

@@ -81,9 +81,11 @@ SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
 }
 
 ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> replicas,
-                       ReplicaSelector& selector, IngressPort& ingress)
+                       std::vector<ReplicaPreference> preferences, ReplicaSelector& selector,
+                       IngressPort& ingress)
     : terms_(terms),
       replicas_(std::move(replicas)),
+      preferences_(std::move(preferences)),
       replica_offset_(selector.TakeOffset(terms.service, replicas_.front())),
       selector_(selector),
       ingress_(ingress),
@@ -140,8 +142,15 @@ void ShardTable::SetState(Shard& shard, ShardState state) {
 
 std::optional<HostId> ShardTable::AddReplica(Shard& shard, ReplicaSet excluded) {
   const ReplicaList& replicas = replicas_[shard.index];
-  const std::optional<uint8_t> index =
-      selector_.Select(terms_, replicas, replica_offset_, excluded);
+  std::optional<uint8_t> index;
+  if (!preferences_.empty()) {
+    const auto [given, zone] = preferences_[shard.index];
+    if (given != 0)
+      index = selector_.SelectPreferred(terms_, replicas, replica_offset_, given & ~excluded);
+    if (!index && terms_.prefers_own_zone)
+      index = selector_.SelectPreferred(terms_, replicas, replica_offset_, zone & ~excluded);
+  }
+  if (!index) index = selector_.Select(terms_, replicas, replica_offset_, excluded);
   if (!index) return std::nullopt;
   shard.chosen_replicas |= 1 << *index;
   return replicas[*index];
@@ -157,6 +166,12 @@ bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {
   shard.expected_end_time = {};
   if (shard.state == ShardState::kHeld) shard.first_host = *host;
   return true;
+}
+
+void ShardTable::AddNewReplicas(const Shard& shard, ShardResolver& resolver,
+                                const GatherRequest& request) {
+  resolver.AddNewReplicas(request, shard.index, replicas_[shard.index]);
+  has_replicas_ |= replicas_[shard.index].size() > 1;
 }
 
 ReplicaList ShardTable::ListReplicas(const Shard& shard, ReplicaSet set) const {

@@ -8,6 +8,7 @@
 
 #include "core/gather/replica_selector.h"
 #include "core/gather/reply_receiver.h"
+#include "core/gather/shard_resolver.h"
 #include "core/outcome_record.h"
 
 namespace coflow {
@@ -120,7 +121,8 @@ class ShardTable {
  public:
   // Chooses a replica for each shard.
   ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> replicas,
-             ReplicaSelector& selector, IngressPort& ingress);
+             std::vector<ReplicaPreference> preferences, ReplicaSelector& selector,
+             IngressPort& ingress);
   ShardTable(const ShardTable&) = delete;
   ShardTable& operator=(const ShardTable&) = delete;
   ~ShardTable();
@@ -133,6 +135,8 @@ class ShardTable {
   std::optional<HostId> AddReplica(Shard& shard, ReplicaSet excluded);
   // The same, but that replica also becomes the shard's `host`.
   bool SwitchReplica(Shard& shard, ReplicaSet excluded);
+  // Call when a replica has failed the shard, which may have moved since the gather started.
+  void AddNewReplicas(const Shard& shard, ShardResolver& resolver, const GatherRequest& request);
   // `host` has said that it has the call.
   void RecordResponse(Shard& shard, HostId host) {
     responded_count_ += shard.responding_replicas == 0;
@@ -199,7 +203,8 @@ class ShardTable {
 
  private:
   SelectionTerms terms_;
-  const std::vector<ReplicaList> replicas_;
+  std::vector<ReplicaList> replicas_;
+  const std::vector<ReplicaPreference> preferences_;  // Empty, or one for each shard.
   const uint32_t replica_offset_;
   ReplicaSelector& selector_;
   IngressPort& ingress_;

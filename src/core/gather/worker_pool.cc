@@ -129,6 +129,11 @@ bool WorkerPool::HasSpareWorker() const {
   return CountBusyWorkers() < kGatherTuning.pool.spare_worker_share * worker_count_;
 }
 
+std::string WorkerPool::GetCallVersion(const Call& call) const {
+  if (version_ != kAnyVersion) return version_;
+  return call.tree_version ? call.tree_version->version : "";
+}
+
 void WorkerPool::Deliver(Call& call, Duration expected_time) {
   Registration& registration =
       *std::ranges::min_element(registrations_, {}, [&](const Registration& entry) {
@@ -152,16 +157,18 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
                call.timeout, call.spec.owner_uid,
                std::max(1.0, 1.0 * registration.held_count / registration.worker_count)});
   ++services_.metrics.calls_started;
-  services_.environment.SendReply(
-      registration.handle, ServiceCall{.call_id = call.call_id,
-                                       .coflow_id = call.spec.id,
-                                       .shard_index = call.key.second,
-                                       .caller_uid = call.spec.owner_uid,
-                                       .caller_host = call.spec.lead,
-                                       .deadline = call.deadline,
-                                       .payload = call.payload,
-                                       .shedding_rank = call.shedding_rank,
-                                       .is_hedge = call.spare_reason == SpareReason::kHedge});
+  services_.environment.SendReply(registration.handle,
+                                  ServiceCall{.call_id = call.call_id,
+                                              .coflow_id = call.spec.id,
+                                              .shard_index = call.key.second,
+                                              .caller_uid = call.spec.owner_uid,
+                                              .caller_host = call.spec.lead,
+                                              .deadline = call.deadline,
+                                              .payload = call.payload,
+                                              .shedding_rank = call.shedding_rank,
+                                              .is_hedge = call.spare_reason == SpareReason::kHedge,
+                                              .shard_id = call.shard_id,
+                                              .version = GetCallVersion(call)});
 }
 
 void WorkerPool::Cancel(const Call& call, Duration rival_time) {
@@ -309,17 +316,19 @@ Duration WorkerPool::EstimateRemainingTime(const Call& call) const {
 }
 
 void WorkerPool::FillReport(ServiceReport& report) const {
-  report.process_count = registrations_.size();
-  report.worker_count = worker_count_;
   for (const Registration& registration : registrations_) {
-    report.running_count += std::min(registration.held_count, registration.worker_count);
-    report.queued_count += registration.held_count;
+    const uint32_t running_count = std::min(registration.held_count, registration.worker_count);
+    ++report.process_count;
+    report.running_count += running_count;
+    report.queued_count += registration.held_count - running_count;
   }
-  report.queued_count -= report.running_count;
-  report.mean_handler_time = mean_handler_time_;
-  report.mean_queue_time = mean_queue_time_;
-  report.queue_seconds = queue_seconds_;
-  report.handler_seconds = handler_seconds_;
+  report.worker_count += worker_count_;
+  // Each pool counts in a mean by its workers.
+  const double share = report.worker_count == 0 ? 1 : 1.0 * worker_count_ / report.worker_count;
+  report.mean_handler_time += Scale(mean_handler_time_ - report.mean_handler_time, share);
+  report.mean_queue_time += Scale(mean_queue_time_ - report.mean_queue_time, share);
+  report.queue_seconds.Merge(queue_seconds_);
+  report.handler_seconds.Merge(handler_seconds_);
 }
 
 }  // namespace coflow

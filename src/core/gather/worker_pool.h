@@ -17,8 +17,10 @@ namespace coflow {
 
 class WorkerPool {
  public:
-  WorkerPool(NodeServices& services, UserLoads& user_loads, ServiceHealth& health)
-      : services_(services), user_loads_(user_loads), health_(health) {}
+  // `version` is the service's current one.
+  WorkerPool(NodeServices& services, UserLoads& user_loads, ServiceHealth& health,
+             const std::string& version)
+      : services_(services), user_loads_(user_loads), health_(health), version_(version) {}
 
   void Register(RequestHandle handle, ServeRequest request);
   // The registration gets no further call. Returns false if it was retired already.
@@ -60,6 +62,9 @@ class WorkerPool {
   // Not counting retired registrations.
   [[nodiscard]] uint32_t GetWorkerCount() const { return worker_count_; }
   [[nodiscard]] Duration GetMeanHandlerTime() const { return mean_handler_time_; }
+  // The delivered calls that are unanswered.
+  [[nodiscard]] size_t GetDeliveryCount() const { return deliveries_.size(); }
+  // Adds this pool to `report`.
   void FillReport(ServiceReport& report) const;
 
  private:
@@ -94,6 +99,8 @@ class WorkerPool {
 
   // In the order of their call ids.
   [[nodiscard]] std::vector<const Delivery*> ListDeliveries() const;
+  // For ServiceCall::version.
+  [[nodiscard]] std::string GetCallVersion(const Call& call) const;
   void RecordRunTime(Duration run_time);
   [[nodiscard]] uint32_t CountBusyWorkers() const;
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
@@ -106,6 +113,7 @@ class WorkerPool {
   NodeServices& services_;
   UserLoads& user_loads_;
   ServiceHealth& health_;
+  const std::string& version_;
   std::list<Registration> registrations_;               // From the oldest to the newest.
   absl::flat_hash_map<uint64_t, Delivery> deliveries_;  // By call id.
   std::optional<AccessList> awaited_list_;

@@ -1,0 +1,110 @@
+#include "core/gather/call_routing.h"
+
+#include "base/error.h"
+#include "base/request_prefix.h"
+
+namespace coflow {
+namespace {
+
+// From the worst to the best.
+enum class Match : uint8_t { kNone, kOnlyShard, kAnyShard, kDeclaredShard };
+
+Match MatchService(const Service& service, const CallAddress& address) {
+  const ServeOptions& options = service.declaration.options;
+  if (options.version != address.version && !(address.is_by_host && options.version == kAnyVersion))
+    return Match::kNone;
+  if (!service.declaration.has_shard_ids)
+    return address.is_by_host ? Match::kAnyShard : Match::kNone;
+  if (!address.shard_id) return options.shard_ids.empty() ? Match::kNone : Match::kOnlyShard;
+  return std::ranges::binary_search(options.shard_ids, *address.shard_id) ? Match::kDeclaredShard
+                                                                          : Match::kNone;
+}
+
+// Orders the services that match equally well: a healthy one first, and then the least loaded.
+std::pair<bool, double> GetLoad(const Service& service) {
+  return {service.health.IsStalled() || service.health.IsFaulty(),
+          (0.5 + service.pool.GetDeliveryCount() + service.queue.GetSize()) /
+              service.pool.GetWorkerCount()};
+}
+
+// The one shard that `services` have, for a call by host that names none.
+Result<uint64_t> FindOnlyShardId(const std::list<Service>& services, const CallAddress& address,
+                                 HostId host) {
+  std::optional<uint64_t> only_id;
+  for (const Service& service : services) {
+    if (MatchService(service, address) != Match::kOnlyShard) continue;
+    const std::vector<uint64_t>& ids = service.declaration.options.shard_ids;
+    if (ids.size() > 1 || only_id.value_or(ids.front()) != ids.front()) {
+      return MakeError(ErrorCode::kNotFound,
+                       "host {} serves several shards of {:?}, and the gather has no shard_ids",
+                       host, service.declaration.service);
+    }
+    only_id = ids.front();
+  }
+  return only_id.value_or(0);
+}
+
+auto MakeUnservedError(const Service& service, const CallAddress& address, HostId host) {
+  return MakeError(
+      ErrorCode::kNotFound, "uid {} does not serve {}{:?} {} on host {}", service.owner_uid,
+      address.shard_id ? fmt::format("shard {} of ", *address.shard_id) : "",
+      service.declaration.service,
+      address.version.empty() ? "without a version" : fmt::format("version {:?}", address.version),
+      host);
+}
+
+}  // namespace
+
+CallAddress ReadCallAddress(const RequestBody& body, const CallTarget& target) {
+  if (body.addressing == Addressing::kById) return {body.caller_uid, body.version, target.shard_id};
+  Bytes payload = body.payload;
+  const Result<RequestHeader> header = DecodeRequestHeader(payload, target.shard_index);
+  return {body.caller_uid, body.version, header ? header->shard_id : std::nullopt,
+          /*is_by_host=*/true};
+}
+
+Result<CallRoute> RouteCall(std::list<Service>& services, const CallAddress& address, HostId host) {
+  Service* best = nullptr;
+  Match best_match = Match::kNone;
+  Result<> refusal;
+  for (Service& service : services) {
+    const Match match = MatchService(service, address);
+    if (match == Match::kNone || match < best_match) continue;
+    if (auto allowed = AuthorizeCall(service, address.caller_uid, host); !allowed) {
+      refusal = std::move(allowed);
+    } else if (match > best_match || GetLoad(service) < GetLoad(*best)) {
+      best = &service;
+      best_match = match;
+    }
+  }
+  if (best == nullptr && !refusal) return tl::unexpected(refusal.error());
+  if (best == nullptr) return MakeUnservedError(services.front(), address, host);
+  if (best_match == Match::kDeclaredShard) return CallRoute{best, address.shard_id};
+  if (best_match == Match::kAnyShard) return CallRoute{best};
+  return FindOnlyShardId(services, address, host).map([&](uint64_t id) {
+    return CallRoute{best, id};
+  });
+}
+
+Result<> AuthorizeCall(const Service& service, uint32_t caller_uid, HostId host) {
+  const std::string& name = service.declaration.service;
+  const AccessList* list = service.pool.FindAccessList();
+  if (list == nullptr) {
+    return MakeError(ErrorCode::kUnavailable, "service {:?} of uid {} is stopping on host {}", name,
+                     service.owner_uid, host);
+  }
+  if (caller_uid == 0 || caller_uid == service.owner_uid) return {};
+  if (const AccessList* awaited = service.pool.FindAwaitedAccessList();
+      awaited != nullptr && awaited->Allows(caller_uid) != list->Allows(caller_uid)) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the process that decides whether uid {} may call service {:?} of uid {} on "
+                     "host {} has not reconnected",
+                     caller_uid, name, service.owner_uid, host);
+  }
+  if (list->Allows(caller_uid)) return {};
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "uid {} may not call service {:?} of uid {} on host {}", caller_uid, name,
+                   service.owner_uid, host);
+}
+
+}  // namespace coflow

@@ -1,0 +1,34 @@
+// Chooses which of this host's queues for a service name gets a call, and checks who may call it.
+//
+// No other code decides that, so a lead with an outdated directory gets an error and never the
+// reply of another shard or version.
+#pragma once
+
+#include <list>
+
+#include "core/gather/service.h"
+
+namespace coflow {
+
+struct CallAddress {
+  uint32_t caller_uid = 0;
+  std::string_view version;
+  std::optional<uint64_t> shard_id;
+  // A call by host may also go to a registration that has no shard ids, or that has kAnyVersion.
+  bool is_by_host = false;
+};
+
+struct CallRoute {
+  Service* service = nullptr;
+  std::optional<uint64_t> shard_id;  // If the service has declared it.
+};
+
+// `body` must hold the whole payload, which starts with the shard ids of a gather by host.
+CallAddress ReadCallAddress(const RequestBody& body, const CallTarget& target);
+// Of the `services` that match `address`, returns the one with the fewest calls for each worker.
+// `services` must not be empty, and `host` is for the error.
+Result<CallRoute> RouteCall(std::list<Service>& services, const CallAddress& address, HostId host);
+// Fails unless `service` has workers and `caller_uid` may call it.
+Result<> AuthorizeCall(const Service& service, uint32_t caller_uid, HostId host);
+
+}  // namespace coflow

@@ -1,0 +1,129 @@
+#include "core/gather/shard_resolver.h"
+
+#include "base/error.h"
+#include "core/gather/version_chooser.h"
+
+namespace coflow {
+namespace {
+
+// A sample of the replicas keeps this many that are not preferred, for the loss of the own zone.
+constexpr size_t kFallbackReplicaCount = 2;
+
+std::span<const HostId> FindHosts(const VersionEntry* version, uint64_t shard_id) {
+  if (version == nullptr) return {};
+  const auto found = version->replicas.find(shard_id);
+  return found == version->replicas.end() ? std::span<const HostId>() : found->second;
+}
+
+bool IsPreferred(const GatherRequest& request, HostId host) {
+  return std::ranges::binary_search(request.preferred_hosts, host);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TreeVersion>> ShardResolver::Resolve(
+    GatherRequest& request, std::shared_ptr<TreeVersion> parent_version) {
+  const uint32_t owner_uid = request.service_owner_uid.value_or(0);
+  const ServiceKey key = ComputeServiceKey(owner_uid, request.service);
+  std::shared_ptr<TreeVersion> tree_version = std::move(parent_version);
+  if (request.version) {
+    tree_version = std::make_shared<TreeVersion>(
+        TreeVersion{request.version->empty() ? TreeVersion::kEveryService : key, *request.version});
+  }
+  if (!request.IsById()) {
+    request.served_version = request.version;
+    return tree_version;
+  }
+  Result<std::string> version =
+      ChooseVersion(services_, selector_, directory_.FindService(owner_uid, request.service), key,
+                    request, *tree_version);
+  if (!version) return tl::unexpected(std::move(version.error()));
+  if (*version != kAnyVersion) tree_version->TryMerge({key, *version});
+  request.served_version = std::move(*version);
+  ListReplicas(FindVersion(request), request);
+  return tree_version;
+}
+
+const VersionEntry* ShardResolver::FindVersion(const GatherRequest& request) {
+  const ServiceEntry* service =
+      directory_.FindService(request.service_owner_uid.value_or(0), request.service);
+  if (service == nullptr) return nullptr;
+  const auto found = service->versions.find(request.served_version.value_or(""));
+  return found == service->versions.end() ? nullptr : &found->second;
+}
+
+std::span<const HostId> ShardResolver::FindReplicas(const GatherRequest& request,
+                                                    size_t shard_index) {
+  return FindHosts(FindVersion(request), request.shard_ids[shard_index]);
+}
+
+void ShardResolver::ListReplicas(const VersionEntry* version, GatherRequest& request) {
+  std::ranges::sort(request.preferred_hosts);
+  request.shards.reserve(request.shard_ids.size());
+  for (const uint64_t id : request.shard_ids) {
+    const std::span<const HostId> hosts = FindHosts(version, id);
+    if (hosts.empty()) {
+      request.shards.emplace_back(1, services_.options.host);
+    } else if (hosts.size() > kMaxReplicaCount) {
+      request.shards.push_back(SampleReplicas(hosts, request));
+    } else {
+      request.shards.emplace_back(hosts.begin(), hosts.end());
+    }
+  }
+  const bool has_zone = directory_.IsInOwnZone(services_.options.host);
+  if (!has_zone && request.preferred_hosts.empty()) return;
+  request.preferences.reserve(request.shards.size());
+  for (const ReplicaList& hosts : request.shards) {
+    ReplicaPreference& preference = request.preferences.emplace_back();
+    for (size_t index = 0; hosts.size() > 1 && index < hosts.size(); ++index) {
+      if (IsPreferred(request, hosts[index])) preference.given_replicas |= 1 << index;
+      if (has_zone && directory_.IsInOwnZone(hosts[index])) preference.zone_replicas |= 1 << index;
+    }
+  }
+}
+
+ReplicaList ShardResolver::SampleReplicas(std::span<const HostId> hosts,
+                                          const GatherRequest& request) {
+  enum class Tier : uint8_t { kGiven, kOwnZone, kOther, kSilent };
+  std::vector<std::pair<Tier, HostId>> ranked;
+  ranked.reserve(hosts.size());
+  for (const HostId host : hosts) {
+    ranked.emplace_back(!selector_.CheckReachable(host) ? Tier::kSilent
+                        : IsPreferred(request, host)    ? Tier::kGiven
+                        : directory_.IsInOwnZone(host)  ? Tier::kOwnZone
+                                                        : Tier::kOther,
+                        host);
+  }
+  std::ranges::shuffle(ranked, services_.random);
+  std::ranges::stable_sort(ranked, {}, &std::pair<Tier, HostId>::first);
+  const size_t other_count =
+      std::ranges::count(ranked, Tier::kOther, &std::pair<Tier, HostId>::first);
+  const size_t max_preferred_count =
+      kMaxReplicaCount - std::min(other_count, kFallbackReplicaCount);
+  ReplicaList replicas;
+  for (const auto& [tier, host] : ranked) {
+    if (replicas.size() < (tier < Tier::kOther ? max_preferred_count : kMaxReplicaCount))
+      replicas.push_back(host);
+  }
+  return replicas;
+}
+
+void ShardResolver::AddNewReplicas(const GatherRequest& request, size_t shard_index,
+                                   ReplicaList& replicas) {
+  if (!request.IsById()) return;
+  for (const HostId host : FindReplicas(request, shard_index)) {
+    if (replicas.size() == kMaxReplicaCount) return;
+    if (std::ranges::count(replicas, host) == 0) replicas.push_back(host);
+  }
+}
+
+Result<> ShardResolver::CheckServed(const GatherRequest& request, size_t shard_index) {
+  if (!request.IsById() || !FindReplicas(request, shard_index).empty()) return {};
+  const std::string version = request.served_version.value_or("");
+  return MakeError(ErrorCode::kNotFound, "no host serves shard {} of service {:?}{} for uid {}",
+                   request.shard_ids[shard_index], request.service,
+                   version.empty() ? "" : fmt::format(" version {:?}", version),
+                   request.service_owner_uid.value_or(0));
+}
+
+}  // namespace coflow

@@ -1,0 +1,111 @@
+#include "core/gather/version_chooser.h"
+
+#include <numbers>
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+// A version that has gained a shard since then may still lack it in the directory of another lead.
+constexpr Duration kPropagationTime = 1s;
+constexpr size_t kMaxListedVersionCount = 8;
+
+// Only the versions with the highest coverage take part in the draw.
+struct Coverage {
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
+  auto operator<=>(const Coverage&) const = default;
+
+  bool has_weight = false;
+  size_t served_count = 0;  // Of the gather's shards.
+  // The next two are for a nested gather, whose siblings need other shards of the same version.
+  size_t total_count = 0;
+  size_t reachable_count = 0;
+  bool is_propagated = false;
+};
+
+Coverage MeasureCoverage(const NodeServices& services, ReplicaSelector& selector,
+                         const VersionEntry& version, const GatherRequest& request) {
+  Coverage coverage{.has_weight = version.weight_sum > 0};
+  for (const uint64_t id : request.shard_ids) {
+    const auto found = version.replicas.find(id);
+    if (found == version.replicas.end()) continue;
+    ++coverage.served_count;
+    coverage.reachable_count += std::ranges::any_of(
+        found->second, [&](HostId host) { return selector.CheckReachable(host); });
+  }
+  if (request.shedding_rank) {
+    coverage.total_count = version.replicas.size();
+    coverage.is_propagated = services.now >= version.last_new_shard_time + kPropagationTime;
+  }
+  return coverage;
+}
+
+// From 0 to 1. The gathers of one tree have the same rank, so they draw the same number. Multiples
+// of an irrational number spread the few hundred likely ranks evenly, and keep shedding from
+// favoring a version.
+double DrawNumber(NodeServices& services, const GatherRequest& request) {
+  if (!request.shedding_rank) return std::generate_canonical<double, 32>(services.random);
+  const double number = request.shedding_rank->value * std::numbers::phi;
+  return number - std::floor(number);
+}
+
+std::string DrawVersion(NodeServices& services, ReplicaSelector& selector,
+                        const ServiceEntry& service, const GatherRequest& request) {
+  if (service.versions.size() == 1) return service.versions.begin()->first;
+  absl::InlinedVector<std::pair<const std::string*, double>, 4> candidates;
+  std::optional<Coverage> best;
+  double total_weight = 0;
+  for (const auto& [name, version] : service.versions) {
+    const Coverage coverage = MeasureCoverage(services, selector, version, request);
+    if (coverage < best) continue;
+    if (coverage != std::exchange(best, coverage)) {
+      candidates.clear();
+      total_weight = 0;
+    }
+    total_weight += coverage.has_weight ? 1.0 * version.weight_sum / version.registration_count : 1;
+    candidates.emplace_back(&name, total_weight);
+  }
+  const double position = DrawNumber(services, request) * total_weight;
+  for (const auto& [name, weight_so_far] : candidates) {
+    if (position < weight_so_far) return *name;
+  }
+  return *candidates.back().first;
+}
+
+auto MakeUnknownVersionError(const ServiceEntry* service, const GatherRequest& request,
+                             std::string_view version) {
+  std::string known;
+  if (service != nullptr) {
+    size_t count = 0;
+    for (const auto& [name, entry] : service->versions) {
+      if (count++ == kMaxListedVersionCount) break;
+      known += fmt::format("{}{:?}", known.empty() ? "" : ", ", name);
+    }
+  }
+  return MakeError(
+      ErrorCode::kNotFound, "no host serves version {:?} of service {:?}; {}", version,
+      request.service,
+      known.empty() ? "it has no registration with shard ids" : "its versions are " + known);
+}
+
+}  // namespace
+
+Result<std::string> ChooseVersion(NodeServices& services, ReplicaSelector& selector,
+                                  const ServiceEntry* service, ServiceKey key,
+                                  const GatherRequest& request, const TreeVersion& tree_version) {
+  if (request.served_version) return *request.served_version;
+  const std::string& version = tree_version.version;
+  const bool is_bound = tree_version.BindsService(key);
+  if (!is_bound && version.empty())
+    return service == nullptr ? "" : DrawVersion(services, selector, *service, request);
+  if (service != nullptr) {
+    if (service->versions.contains(version)) return version;
+    if (service->versions.contains(kAnyVersion)) return kAnyVersion;
+    // A service that has no versions at all takes no part in the tree's.
+    if (!is_bound && service->versions.rbegin()->first.empty()) return "";
+  }
+  return MakeUnknownVersionError(service, request, version);
+}
+
+}  // namespace coflow
