@@ -75,6 +75,5 @@ against the minimal program's 69, and that kept half of the machine busy. Pacing
 ## Open
 
 - The receive thread starts even on one CPU, and then takes over 40% of it. That may hide the gain at 5 and 20 KB.
-- At 20 KB in a closed loop, 6.5% of the replies are lost and requested again. The reply window may be twice the socket's buffer, and is ignored while the CPU is the limit, so the socket probably overflows.
 - Second grants to released requests, and the samples of gathers that are then demoted, make a saturated lead slower still.
 - A check still visits the held shards, and each iteration with a reply plans the port again while it has at most 8 coflows.

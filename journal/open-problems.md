@@ -140,8 +140,7 @@ These come from reading the code, and have no test yet.
   A call still takes two iterations, three allocations and five system calls.
 - **One aggregator at 704 gathers a second has a p99 of 112 ms on 1.4 cores,** against targets of 30 ms and 1.2. An idle port still samples and paces; see [lead-data-path.md](lead-data-path.md).
 - **The capacity is 5% to 42% of the TLS program's, and no higher than in 0.6.0.** Batches hardly form, because the shedder acts first and a lead seldom has two gathers in one iteration; see [event-loop-cost.md](event-loop-cost.md).
-  With 200 shards of 20 KB it was 74 gathers a second, against 111 in 0.6.0, which is undiagnosed.
-- In a closed loop with replies of 20 KB, 6.5% are lost and retried. The receive thread starts even on one CPU, and takes over 40% of it.
+- The receive thread starts even on one CPU, and takes over 40% of it.
 - A node has one event loop. A partition by peer fits the code, since keys, counters, replay windows and batches are all by peer, and the envelope has the host id in clear text for `SO_REUSEPORT`.
   It must start only under load, because more threads make a cold shard dearer.
 - The exchange between a job and `coflowd`, the gRPC bridge and small stored flows are as costly as in 0.6.0.
@@ -156,6 +155,7 @@ These come from reading the code, and have no test yet.
 - A shard ignores the bytes of a large request whose first frame was lost, and waits for the lead's retry.
 - A request for several shards of one host counts in its quota once for each. In the simulator, with the default quota, 46 of 200 shards on one host thus refuse a request of 1 MiB.
   Each call is a copy in the handler's process and in its connection's backlog, so counting the request once could get a service with 256 or more workers disconnected.
+- A lead whose reply window stays full sends all its held requests. Their replies can then [exceed the quota](socket-overflow.md) of a host with dozens of large shards, and fail.
 - With jitter, `aggregator` drops 1.4% of its datagrams.
 - Slow handlers on a fast port cost 0.7 second grants a flow on varied-handlers, against 0.15 in 0.4.0. On `uniform` they rose from 0.07 to
   0.09, and to 0.13 in a service's first gathers.

@@ -137,12 +137,18 @@ uint32_t RequestScheduler::DivideBudget(double wire_bytes, size_t reply_count) c
 
 void RequestScheduler::SendFirstRequests(Duration network_deviation) {
   network_deviation_ = network_deviation;
-  const double room =
+  const double socket_room = ingress_.GetSocketPacer().ComputeRoom();
+  const double port_room =
       ComputeWindowSize() - (ingress_.GetReservedWork().wire_bytes + ingress_.GetChargedSize());
+  const double room = std::min(port_room, socket_room);
   const LogAverage& size = history_.GetReplySize();
   // These grants are large enough to make a second one rare.
   initial_grant_size_ = static_cast<uint32_t>(
       std::min<double>(2 * size.Get(2), DivideBudget(ComputeWindowSize() / 2, GetSampleSize())));
+  // Small grants to the sample would each need a second one, from a loop that is already behind.
+  if (socket_room < EstimateGrantWork(ComputeGrantSize()).wire_bytes * GetSampleSize() &&
+      IsSizeKnown())
+    return;
   const Duration other_time =
       ingress_.GetPlannedTime() - ingress_.GetPortTime(EstimateWork(table_.GetSize()));
   if (other_time > Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share))
@@ -150,7 +156,12 @@ void RequestScheduler::SendFirstRequests(Duration network_deviation) {
   const uint32_t share = DivideBudget(room, order_.size());
   if (share >= (size.IsStable() ? 1 : kGatherTuning.requests.grant_factor) * size.Get()) {
     initial_grant_size_ = share;
-    return GrantImmediately(order_.size(), std::max(share, ComputeGrantSize()));
+    const uint32_t granted_size = std::max(share, ComputeGrantSize());
+    if (IsSizeKnown() || socket_room >= port_room)
+      return GrantImmediately(order_.size(), granted_size);
+    // Replies that are larger than expected also arrive faster than the loop reads them.
+    const PortWork work = ComputeReplyWork(services_, std::min<double>(share, size.Get(2)));
+    return GrantShards(order_.size(), {granted_size}, work, ingress_.Reserve(work * order_.size()));
   }
   if (IsSizeKnown()) return;
   const uint32_t granted_size = std::min(

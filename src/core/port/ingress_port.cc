@@ -148,6 +148,7 @@ void IngressPort::UpdatePacer() {
 }
 
 void IngressPort::Poll() {
+  socket_pacer_.Update(arrived_work_, reserved_work_);
   UpdatePacer();
   fabric_.ProbeIfDue(PortSide::kIngress, planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
   planner_.PlanIfDue();
@@ -277,11 +278,8 @@ bool IngressPort::TryCharge(WindowCharge& charge, HostId sender, uint64_t size,
 std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass service_class,
                                                 Duration lookahead) {
   const Duration time = GetPacingTime(work);
-  // No window bounds reservations, so on a slow CPU they would all queue in the socket. A loop
-  // that has become idle has overestimated their cost.
-  if (!capacity_.IsCpuBusy()) cpu_idle_time_ = services_.now;
-  if (cpu_idle_time_ > services_.now + kPortTuning.ingress.max_queue_time) {
-    pacer_timer_.Set(cpu_idle_time_ - kPortTuning.ingress.max_queue_time / 2);
+  if (const std::optional<Time> wait_end = socket_pacer_.FindWaitEnd(work)) {
+    pacer_timer_.Set(*wait_end);
     return std::nullopt;
   }
   if (!CheckPacerRoom(time - lookahead, service_class)) return std::nullopt;
@@ -294,7 +292,7 @@ std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass serv
 
 void IngressPort::AddReservation(PortWork work) {
   reserved_work_ += work;
-  cpu_idle_time_ = std::max(cpu_idle_time_, services_.now) + capacity_.GetCpuTime(work);
+  socket_pacer_.Charge(work);
 }
 
 Duration IngressPort::Reserve(PortWork work) {

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "core/port/port_planner.h"
+#include "core/port/socket_pacer.h"
 
 namespace coflow {
 
@@ -106,6 +107,7 @@ class IngressPort {
   [[nodiscard]] const RttEstimator& GetRtt() const { return bulk_rtt_ ? *bulk_rtt_ : rtt_; }
   [[nodiscard]] uint64_t GetChargedSize() const { return foreground_size_ + background_size_; }
   [[nodiscard]] PortWork GetReservedWork() const { return reserved_work_; }
+  [[nodiscard]] const SocketPacer& GetSocketPacer() const { return socket_pacer_; }
   PortCapacity& GetCapacity() { return capacity_; }
   PortPlanner& GetPlanner() { return planner_; }
 
@@ -133,6 +135,7 @@ class IngressPort {
   FabricEstimator& fabric_;
   PortCapacity capacity_;
   PortPlanner planner_;
+  SocketPacer socket_pacer_{services_, capacity_};
   // While the port has only bulk coflows. Their samples include their own queues, so they must not
   // reach the estimate by which deadlines are planned.
   std::optional<RttEstimator> bulk_rtt_;
@@ -142,7 +145,6 @@ class IngressPort {
   // idle.
   Time arrival_clock_;
   Time grant_resume_time_ = Time::min();  // Later than now while the socket has a long backlog.
-  Time cpu_idle_time_;  // When a saturated loop will have handled all that was reserved.
   Time foreground_time_ = Time::min();
   uint64_t foreground_size_ = 0;
   uint64_t background_size_ = 0;

@@ -158,6 +158,10 @@ struct PortTuning {
     // or after the second time without any.
     Duration max_granting_socket_delay = 50ms;
     Duration socket_drain_time = 1ms;
+    // SocketPacer; journal/socket-overflow.md. The event loop is assumed to read at this rate until
+    // it has been faster, or saturated. A burst may fill this share of the socket.
+    double initial_read_mbps = 12'000;
+    double burst_socket_share = 0.6;
     // Lower queues share the port buffer, so they get less of it for this long after deadline
     // traffic.
     Duration foreground_memory = 100ms;
