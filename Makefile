@@ -109,9 +109,8 @@ build-sanitize-address build-sanitize-thread:
 	$(call configure,$@,$(SANITIZER_OPTIONS) -DCOFLOW_SANITIZER=$(SANITIZER))
 	cmake --build $@ -j $(JOBS)
 
-# The two simulated outages of 60 s take a minute each without a sanitizer, so only `test` runs them.
 sanitize-address sanitize-thread: %: build-%
-	$(CTEST) $< --exclude-regex 'SendersAgreeSoonAfterTheHeal/.60000,'
+	$(CTEST) $<
 
 build-fuzz:
 	@$(INSTALL_PACKAGES) build test sanitize

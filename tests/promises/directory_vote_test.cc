@@ -236,6 +236,23 @@ TEST_F(DirectoryVoteTest, InitAndRecoverTakeSecondsWithATenthOfTheHostsDown) {
   EXPECT_LT(cluster->GetTime() - start_time, 4s);
 }
 
+TEST_F(DirectoryVoteTest, SearchWithoutAQuorumQueriesAtARateThatIgnoresTheHostCount) {
+  StartCluster(600);
+  const Coflow coflow = StoreCoflow();
+  cluster->GetFabric().Partition({0});
+  Restart(0);
+  ExpectUnavailableRead(coflow, "does not respond");
+  size_t query_count = 0;
+  DropFrames<WitnessOpenFrame>(INT_MAX, [&](const WitnessOpenFrame& frame) {
+    query_count += frame.owner == 0 && frame.ballot.epoch == 0;
+    return false;
+  });
+  cluster->RunFor(5s);
+  EXPECT_LT(query_count, 5 * 300U);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
 TEST_F(DirectoryVoteTest, NoFaultDuringARecoveryLeavesAFlowUnquarantined) {
   for (const bool is_disk_lost : {false, true}) {
     for (Duration delay = 0us; delay < 30ms; delay += 500us) {

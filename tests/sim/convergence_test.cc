@@ -52,7 +52,13 @@ TEST_P(ConvergenceTest, SendersAgreeSoonAfterTheHeal) {
   const auto watch = cluster_.GetHost(0).Submit(OpenRequest{spec, options.flows, /*watch=*/true});
   ASSERT_TRUE(cluster_.RunUntil([&] { return !watch->replies.empty(); }, 2s));
   ASSERT_EQ(std::get<StatusUpdate>(watch->replies.at(0)).status, Status::kDemoted);
+  const FabricCounters& counters = cluster_.GetFabric().GetCounters();
+  const uint64_t initial_count = counters.control_datagrams;
   cluster_.RunFor(outage_ms * 1ms);
+  // The partition also separates each host from half of its voters.
+  constexpr uint64_t kMaxDatagramsPerHostAndSecond = 150;
+  EXPECT_LT(counters.control_datagrams - initial_count,
+            kMaxDatagramsPerHostAndSecond * kSenderCount * (1 + outage_ms / 1000));
   ASSERT_GE(CountUndemotedSenders(), std::ssize(cut_off));
 
   cluster_.GetFabric().HealPartitions();

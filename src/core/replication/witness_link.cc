@@ -78,9 +78,12 @@ void WitnessLink::ResumeRetries() {
 }
 
 void WitnessLink::AwaitResponse(Retry& retry, Duration sync_time) {
-  const NodeServices& services = coordination_.services;
+  const NodeOptions& options = coordination_.services.options;
+  // A commit can wait for a session. Many of the other links are to silent candidates.
+  const Duration urgent_time =
+      needs_session ? options.host_loss_timeout : GetWitnessTickInterval(options);
   retry.AwaitAnswer(host, coordination_.transmitter.GetRtt().GetRetransmissionTimeout() + sync_time,
-                    Urgency{request_time + services.options.host_loss_timeout});
+                    Urgency{request_time + urgent_time});
 }
 
 void WitnessLink::SendOpen() {

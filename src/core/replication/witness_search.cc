@@ -5,7 +5,7 @@ namespace {
 
 // A host that misses this many queries is silent, and is queried less often.
 constexpr int kPromptQueryCount = 4;
-constexpr Duration kSilentQueryInterval = 250ms;
+constexpr Duration kMinSilentQueryInterval = 250ms;
 // A silent host is awaited for 15 retransmission timeouts, so this visits 10,000 in about 3 s.
 constexpr size_t kAcceleratedWindowSize = 256;
 
@@ -30,7 +30,7 @@ void WitnessSearch::QueryHost(HostId host) {
   SendQuery(host);
   const auto query = queries_.find(host);
   timer_.SetIfEarlier(query != queries_.end() ? query->second.retry_time
-                                              : services_.now + kSilentQueryInterval);
+                                              : services_.now + GetSilentQueryInterval());
 }
 
 void WitnessSearch::QueryMembers(const WitnessSet& set) {
@@ -88,9 +88,32 @@ void WitnessSearch::HandleMembership() {
 
 void WitnessSearch::Accelerate() {
   is_accelerated_ = true;
-  acceleration_time_ = services_.now;
+  if (silent_times_.size() <= services_.options.handshake.burst_size) {
+    acceleration_time_ = services_.now;
+  } else {
+    for (const auto& [history, set] : sets_) {
+      for (const HostId host : ListMembers(set)) {
+        if (silent_times_.contains(host)) SendQuery(host);
+      }
+    }
+  }
   for (auto& [host, query] : queries_) query.retry_time = std::min(query.retry_time, services_.now);
   timer_.SetIfEarlier(services_.now);
+}
+
+// Half of a fleet can search at once, so the rate of these queries does not grow with its size. No
+// request waits for a deputy.
+Duration WitnessSearch::GetSilentQueryInterval() const {
+  const Duration interval = IsOwner()
+                                ? kMinSilentQueryInterval
+                                : WitnessTicks::kLoss * GetWitnessTickInterval(services_.options);
+  const size_t burst_count = silent_times_.size() / services_.options.handshake.burst_size;
+  return interval * static_cast<int64_t>(1 + burst_count);
+}
+
+// A deputy needs only a newer set than its own, whose voters are among the first hosts that run.
+bool WitnessSearch::HasMoreHostsToVisit() const {
+  return !HasVisitedAllHosts() && (IsOwner() || responses_.size() < CandidateOrder::kSpreadCount);
 }
 
 bool WitnessSearch::RepeatQueries() {
@@ -99,8 +122,8 @@ bool WitnessSearch::RepeatQueries() {
     if (query.retry_time <= services_.now) hosts.push_back(host);
   }
   const size_t max_count = std::max<size_t>(hosts.size(), services_.options.handshake.burst_size);
-  const auto is_due = [&](Time time) {
-    return time < acceleration_time_ || time + kSilentQueryInterval <= services_.now;
+  const auto is_due = [&, interval = GetSilentQueryInterval()](Time time) {
+    return time < acceleration_time_ || time + interval <= services_.now;
   };
   auto silent = silent_queue_.begin();
   for (; silent != silent_queue_.end() && is_due(silent->first) && hosts.size() < max_count;
@@ -121,7 +144,7 @@ void WitnessSearch::SendBatch() {
                                                  : options.window_size;
   const bool has_repeated_all = RepeatQueries();
   const auto is_queried = [&](HostId host) { return HasResponded(host) || IsPending(host); };
-  if (batch_count_ == 1) {
+  if (batch_count_ == 1 && IsOwner()) {
     const CandidateOrder id_order(services_.options, owner_, BaseOrder::kId, /*spread_count=*/0);
     for (const HostId host : id_order.ListHosts(options.burst_size)) {
       if (!is_queried(host)) SendQuery(host);
@@ -129,18 +152,19 @@ void WitnessSearch::SendBatch() {
   }
   size_t new_count = 0;
   offset_ = order_.VisitHosts(offset_, [&](HostId host) {
+    if (!HasMoreHostsToVisit()) return false;
     if (is_queried(host)) return true;
     if (CountAwaitedHosts() >= window_size || new_count++ == options.burst_size) return false;
     SendQuery(host);
     return true;
   });
   Time next_time =
-      silent_queue_.empty() ? kNever : silent_queue_.begin()->first + kSilentQueryInterval;
+      silent_queue_.empty() ? kNever : silent_queue_.begin()->first + GetSilentQueryInterval();
   for (const auto& [host, query] : queries_) next_time = std::min(next_time, query.retry_time);
   const Duration interval = batch_count_++ == 0 || is_accelerated_
                                 ? transmitter_.GetRtt().GetRetransmissionTimeout()
                                 : options.interval;
-  if (!HasVisitedAllHosts() || !has_repeated_all) next_time = services_.now + interval;
+  if (HasMoreHostsToVisit() || !has_repeated_all) next_time = services_.now + interval;
   if (next_time != kNever) timer_.Set(next_time);
   on_progress_();
 }

@@ -1,6 +1,6 @@
 // Asks the hosts of the cluster for an owner's witness set, in their CandidateOrder.
-// It changes nothing on them. Most searches are stopped after the first hosts; one that
-// finds nothing visits them all.
+// It changes nothing on them. Most searches are stopped after the first hosts; one of an
+// owner that finds nothing visits them all.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -82,6 +82,9 @@ class WitnessSearch {
   [[nodiscard]] bool IsPending(HostId host) const {
     return queries_.contains(host) || silent_times_.contains(host);
   }
+  [[nodiscard]] bool IsOwner() const { return owner_ == services_.options.host; }
+  [[nodiscard]] bool HasMoreHostsToVisit() const;
+  [[nodiscard]] Duration GetSilentQueryInterval() const;
   void SendQuery(HostId host);
   void ForgetQuery(HostId host);
   // Returns false if more are due.
