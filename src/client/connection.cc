@@ -26,6 +26,8 @@ constexpr size_t kRetainedWriterBytes = 4 << 20;
 constexpr uint64_t kBatchBytes = 128 << 10;
 // The loop's thread must have a watch or a gather this long before a standby would give the notice.
 constexpr Duration kMinAcceptMargin = std::chrono::milliseconds(1);
+// A channel repays its setup after about this many calls or batches of results.
+constexpr uint64_t kMinChannelReplyCount = 16;
 
 Error MakeClosedError() { return {ErrorCode::kUnavailable, "the client was destroyed"}; }
 
@@ -67,6 +69,20 @@ void VerifyResults(GatherProgress& progress) {
 }
 
 }  // namespace
+
+class DaemonConnection::ChannelHandler final : public EventHandler {
+ public:
+  explicit ChannelHandler(std::shared_ptr<DaemonConnection> connection)
+      : connection_(std::move(connection)) {}
+
+  void HandleSocketEvents(uint32_t /*epoll_events*/) override {
+    connection_->ReceiveReplies(/*is_channel_event=*/true);
+  }
+  void HandleTimeout() override {}
+
+ private:
+  const std::shared_ptr<DaemonConnection> connection_;
+};
 
 Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
     const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
@@ -448,6 +464,10 @@ void DaemonConnection::DetachSocket() {
     shutdown(socket_->Get(), SHUT_RDWR);  // A thread that has the writer keeps it open.
     dispatcher_->RemoveSocket(socket_->Get());
   }
+  if (const ipc::SharedChannel* channel = reader_.GetChannel())
+    dispatcher_->RemoveSocket(channel->GetWakeDescriptor());
+  reader_.SetChannel(nullptr);
+  channel_setup_ = {};
   socket_.reset();
   has_write_interest_ = false;
   AcceptSubmissions();  // While connected, because the daemon may have read them.
@@ -501,11 +521,44 @@ void DaemonConnection::HandleTimeout() {
 
 void DaemonConnection::HandleSocketEvents(uint32_t epoll_events) {
   if ((epoll_events & EPOLLOUT) != 0) WriteBacklog();
-  if (epoll_events == EPOLLOUT) return;
-  const auto received = reader_.Receive(socket_->Get(), dispatcher_->GetScratchBuffer(),
-                                        [this](ipc::Frame& frame) { return HandleFrame(frame); });
+  if (epoll_events != EPOLLOUT) ReceiveReplies(/*is_channel_event=*/false);
+}
+
+void DaemonConnection::ReceiveReplies(bool is_channel_event) {
+  const auto handle_frame = [this](ipc::Frame& frame) { return HandleFrame(frame); };
+  const auto received =
+      is_channel_event
+          ? reader_.ReceiveFromChannel(SIZE_MAX, handle_frame)
+          : reader_.Receive(socket_->Get(), dispatcher_->GetScratchBuffer(), handle_frame);
   if (!received) DetachSocket();
+  const ipc::SharedChannel* channel = reader_.GetChannel();
+  if (channel != nullptr && channel->HasInput()) channel->ScheduleRead();
+  AdvanceChannelSetup();
   DeliverReplies();
+}
+
+// If another thread has the writer, the next reply causes another attempt.
+void DaemonConnection::AdvanceChannelSetup() {
+  ChannelSetup& setup = channel_setup_;
+  const bool should_offer = !setup.has_offered && setup.gather_reply_count >= kMinChannelReplyCount;
+  if ((!should_offer && !setup.channel_for_writer) || !TryAcquireWriter()) return;
+  if (setup.channel_for_writer) {
+    writer_.SetChannel(std::exchange(setup.channel_for_writer, nullptr));
+  } else if (writer_.GetQueuedBytes() == 0) {
+    setup.has_offered = true;
+    setup.offer.Send(writer_, writer_socket_->Get());
+  }
+  ReleaseWriter();
+}
+
+// The daemon writes to the channel only once this side has read from it.
+void DaemonConnection::AttachChannel(std::shared_ptr<ipc::SharedChannel> channel) {
+  if (!dispatcher_->AddSocket(channel->GetWakeDescriptor(),
+                              std::make_shared<ChannelHandler>(shared_from_this()),
+                              EPOLLIN | EPOLLET))
+    return;
+  reader_.SetChannel(channel);
+  channel_setup_.channel_for_writer = std::move(channel);
 }
 
 Result<> DaemonConnection::HandleHello(const ipc::Frame& frame) {
@@ -535,6 +588,10 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
   if (frame.type == ipc::FrameType::kFlowChunks || frame.type == ipc::FrameType::kFlowFile) {
     return reads_[ipc::FlowAssembler::PeekRequestId(frame)].assembler.HandleFrame(frame);
   }
+  if (frame.type == ipc::FrameType::kChannel) {
+    if (auto channel = channel_setup_.offer.HandleFrame(frame)) AttachChannel(std::move(channel));
+    return {};
+  }
   auto message = CatchAllocationFailure([&] { return ipc::DecodeReply(frame); });
   if (!message && message.error().code == ErrorCode::kResourceExhausted) {
     // A new connection would repeat the request of a stored coflow, and get the same reply.
@@ -549,7 +606,10 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
     reads_[message->request_id].reply = std::move(*data);
     return {};
   }
-  if (auto* progress = std::get_if<GatherProgress>(&message->reply)) VerifyResults(*progress);
+  auto* progress = std::get_if<GatherProgress>(&message->reply);
+  if (progress != nullptr) VerifyResults(*progress);
+  if (progress != nullptr || std::holds_alternative<ServiceCall>(message->reply))
+    ++channel_setup_.gather_reply_count;
   if (!reads_.empty()) reads_.erase(message->request_id);
   HandleReply(message->request_id, std::move(message->reply));
   return {};

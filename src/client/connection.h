@@ -19,6 +19,7 @@
 #include "client/event_loop.h"
 #include "client/local_node.h"
 #include "client/session.h"
+#include "ipc/channel_setup.h"
 #include "ipc/flow_stream.h"
 
 namespace coflow {
@@ -70,6 +71,8 @@ class DaemonConnection final : public EventHandler,
   [[nodiscard]] Result<LeadIdentity> GetIdentity() const;
 
  private:
+  class ChannelHandler;
+
   struct IncomingRead {
     ipc::FlowAssembler assembler;
     std::optional<FlowData> reply;  // Waits for the verification.
@@ -108,6 +111,10 @@ class DaemonConnection final : public EventHandler,
 
   // These run on the loop's thread.
   void HandleSocketEvents(uint32_t epoll_events) override;
+  void ReceiveReplies(bool is_channel_event);
+  // Offers a channel, or gives the accepted one to the writer.
+  void AdvanceChannelSetup();
+  void AttachChannel(std::shared_ptr<ipc::SharedChannel> channel);
   void HandleTimeout() override;
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void AcceptSubmissions();
@@ -178,6 +185,12 @@ class DaemonConnection final : public EventHandler,
   ClientSession session_;
   std::shared_ptr<ipc::Descriptor> socket_;  // Null while detached.
   ipc::FrameReader reader_;
+  struct ChannelSetup {
+    uint64_t gather_reply_count = 0;
+    bool has_offered = false;
+    ipc::ChannelOffer offer;
+    std::shared_ptr<ipc::SharedChannel> channel_for_writer;
+  } channel_setup_;
   absl::flat_hash_map<uint64_t, IncomingRead> reads_;  // By request id.
   absl::flat_hash_set<uint64_t> verifying_ids_;        // Of the Reads that are being verified.
   std::stop_source verifier_stop_;

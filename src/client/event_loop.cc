@@ -156,8 +156,9 @@ void EventDispatcher::RunTimers() {
   ArmTimer(timers_.empty() ? kNever : timers_.begin()->first);
 }
 
-Result<> EventDispatcher::AddSocket(int socket, std::shared_ptr<EventHandler> handler) {
-  if (!ControlEpoll(epoll_.Get(), EPOLL_CTL_ADD, socket, EPOLLIN)) {
+Result<> EventDispatcher::AddSocket(int socket, std::shared_ptr<EventHandler> handler,
+                                    uint32_t epoll_events) {
+  if (!ControlEpoll(epoll_.Get(), EPOLL_CTL_ADD, socket, epoll_events)) {
     return ipc::MakeSystemError(errno, "epoll_ctl");
   }
   handlers_[socket] = std::move(handler);

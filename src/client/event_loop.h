@@ -59,7 +59,8 @@ class EventDispatcher {
   // Calls HandleTimeout at `time`. It replaces the timer of `handler` at `old_time`, if any.
   void SetTimer(EventHandler* handler, Time old_time, Time time);
 
-  Result<> AddSocket(int socket, std::shared_ptr<EventHandler> handler);
+  Result<> AddSocket(int socket, std::shared_ptr<EventHandler> handler,
+                     uint32_t epoll_events = EPOLLIN);
   void RemoveSocket(int socket);
   void SetWriteInterest(int socket, bool is_enabled);
   // An embedded node adds its own descriptors to the loop's epoll set, with tokens below 2^63.

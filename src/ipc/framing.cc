@@ -89,6 +89,8 @@ size_t FrameWriter::GetBodySize() const {
 void FrameWriter::EndFrame() {
   const auto body_size = static_cast<uint32_t>(GetBodySize());
   std::memcpy(&buffer_[frame_position_], &body_size, sizeof body_size);
+  const auto type = static_cast<FrameType>(buffer_[frame_position_ + sizeof body_size]);
+  if (type != FrameType::kHello) ++frame_count_;
 }
 
 void FrameWriter::AbortFrame() {
@@ -104,9 +106,39 @@ void FrameWriter::Append(FrameWriter later) {
   }
   buffer_.insert(buffer_.end(), later.buffer_.begin(), later.buffer_.end());
   referenced_bytes_ += later.referenced_bytes_;
+  frame_count_ += later.frame_count_;
+}
+
+bool FrameWriter::TryFlushToChannel() {
+  const auto has_descriptor = [](const Reference& reference) { return reference.descriptor >= 0; };
+  const size_t size = GetQueuedBytes();
+  std::byte* output = channel_ ? channel_->ReserveOutput(size, socket_frame_count_) : nullptr;
+  if (output == nullptr || std::ranges::any_of(references_, has_descriptor)) return false;
+  size_t position = sent_size_;
+  for (const Reference& reference : references_) {
+    output = CopyBytes(Bytes(buffer_).subspan(position, reference.position - position), output);
+    output = CopyBytes(reference.bytes, output);
+    position = reference.position;
+  }
+  CopyBytes(Bytes(buffer_).subspan(position), output);
+  channel_->CommitOutput(size);
+  Consume(size);
+  return true;
+}
+
+bool FrameWriter::TrySendFrame(int socket, FrameType type, Bytes body, int descriptor) {
+  BeginFrame(type, descriptor).PutRaw(body);
+  EndFrame();
+  std::ignore = Flush(socket);
+  if (references_.empty()) return true;
+  AbortFrame();
+  socket_frame_count_ = --frame_count_;
+  is_at_descriptor_limit_ = false;
+  return false;
 }
 
 Result<> FrameWriter::Flush(int socket) {
+  if (GetQueuedBytes() > 0 && !TryFlushToChannel()) socket_frame_count_ = frame_count_;
   while (GetQueuedBytes() > 0) {
     std::array<iovec, kMaxVectorCount> vectors;
     msghdr message{.msg_iov = vectors.data()};
@@ -171,7 +203,44 @@ void FrameWriter::Compact() {
   if (buffer_.empty() && buffer_.capacity() > retained_capacity_) buffer_.shrink_to_fit();
 }
 
+Result<size_t> FrameReader::DispatchSharedFrame(Bytes input, Handler handler) {
+  uint32_t body_size = 0;
+  if (input.size() >= kFrameHeaderBytes) {
+    CopyBytes(input.first(kFrameHeaderBytes), header_.data());
+    std::memcpy(&body_size, header_.data(), sizeof body_size);
+  }
+  if (kFrameHeaderBytes + body_size > input.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "a channel's last {} bytes are not a whole frame",
+                     input.size());
+  }
+  // The payloads of a large body refer to its copy, and those of a small one are copied again.
+  std::array<std::byte, kMinReferencedBytes> small_body;
+  const auto owner = body_size > small_body.size() ? TryAllocatePayload(body_size) : nullptr;
+  MutableBytes body = owner ? owner->GetMutableBytes() : small_body;
+  body = body.first(std::min<size_t>(body.size(), body_size));
+  CopyBytes(input.subspan(kFrameHeaderBytes, body.size()), body.data());
+  return Dispatch({.body = body, .owner = owner, .is_truncated = body.size() < body_size}, handler)
+      .map([&] { return kFrameHeaderBytes + body_size; });
+}
+
+Result<> FrameReader::ReceiveFromChannel(size_t max_size, Handler handler) {
+  const Result<Bytes> input = channel_->PeekInput();
+  if (!input) return tl::unexpected(input.error());
+  if (!input->empty() && (header_size_ != 0 || partial_frame_size_ != 0))
+    return MakeError(ErrorCode::kInvalidArgument, "a channel's frame interrupts one on the socket");
+  size_t size = 0;
+  while (size < std::min(input->size(), max_size)) {
+    const Result<size_t> frame_size = DispatchSharedFrame(input->subspan(size), handler);
+    if (!frame_size) return tl::unexpected(frame_size.error());
+    size += *frame_size;
+  }
+  channel_->ConsumeInput(size, frame_count_);
+  return {};
+}
+
 Result<> FrameReader::Receive(int socket, MutableBytes scratch, Handler handler) {
+  // The socket stays readable meanwhile.
+  if (channel_ && channel_->HasInput()) return ReceiveFromChannel(scratch.size(), handler);
   MutableBytes rest_of_body;
   if (partial_body_) rest_of_body = partial_body_->GetMutableBytes().subspan(partial_size_);
   std::array vectors{iovec{rest_of_body.data(), rest_of_body.size()},
@@ -187,11 +256,15 @@ Result<> FrameReader::Receive(int socket, MutableBytes scratch, Handler handler)
                  .msg_control = control.bytes.data(),
                  .msg_controllen = control.bytes.size()};
   const ssize_t size = recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (size < 0 && errno == EAGAIN) return {};
-  if (size < 0) return MakeSystemError(errno, "cannot read from the client socket");
+  const int error_number = errno;
+  if (size < 0 && error_number == EAGAIN) return {};
+  if (size > 0) CollectDescriptors(message, descriptors_);
+  // Frames that have reached the channel since the check precede these bytes, or the end.
+  if (auto handled = channel_ ? ReceiveFromChannel(SIZE_MAX, handler) : Result<>(); !handled)
+    return handled;
+  if (size < 0) return MakeSystemError(error_number, "cannot read from the client socket");
   if (size == 0) return MakeError(ErrorCode::kUnavailable, "the client socket was closed");
 
-  CollectDescriptors(message, descriptors_);
   if (descriptors_.size() > kMaxPendingDescriptorCount) {
     return MakeError(ErrorCode::kInvalidArgument, "{} descriptors arrived without their frames",
                      descriptors_.size());
@@ -200,7 +273,9 @@ Result<> FrameReader::Receive(int socket, MutableBytes scratch, Handler handler)
   if (partial_body_) {
     if (auto handled = AdvancePartialBody(body_size, handler); !handled) return handled;
   }
-  return Parse(scratch.first(size - body_size), handler);
+  return Parse(scratch.first(size - body_size), handler).map([this] {
+    if (channel_) channel_->ConsumeInput(0, frame_count_);
+  });
 }
 
 Result<> FrameReader::Parse(Bytes input, Handler handler) {
@@ -253,6 +328,7 @@ Result<> FrameReader::Dispatch(Frame frame, Handler handler) {
   header_size_ = 0;
   const auto type_byte = static_cast<uint8_t>(header_.back());
   frame.type = static_cast<FrameType>(type_byte & ~kDescriptorFlag);
+  if (frame.type != FrameType::kHello) ++frame_count_;
   if ((type_byte & kDescriptorFlag) != 0) {
     if (descriptors_.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "a frame arrived without its descriptor");

@@ -1,4 +1,4 @@
-// Frames on a nonblocking Unix stream socket.
+// Frames on a nonblocking Unix stream socket, and on its SharedChannel if it has one.
 //
 // A frame is a 32-bit little-endian body size, a type byte and the body. If the top bit of the type
 // byte is set, one descriptor (SCM_RIGHTS) travels with the frame's first byte.
@@ -10,6 +10,7 @@
 
 #include "base/codec.h"
 #include "ipc/descriptor.h"
+#include "ipc/shared_channel.h"
 
 namespace coflow::ipc {
 
@@ -29,6 +30,7 @@ enum class FrameType : uint8_t {
   kAdminReply,
   kFlowChunks,
   kFlowFile,
+  kChannel,
 };
 
 struct Frame {
@@ -48,6 +50,8 @@ class FrameWriter {
   // An empty queue frees a buffer that is larger than this.
   void SetRetainedCapacity(size_t capacity) { retained_capacity_ = capacity; }
 
+  void SetChannel(std::shared_ptr<SharedChannel> channel) { channel_ = std::move(channel); }
+
   // Returns the encoder of the frame's body. `descriptor_owner` keeps `descriptor` open.
   Encoder BeginFrame(FrameType type, int descriptor = -1, PayloadRef descriptor_owner = nullptr);
   // Appends raw bytes of `payload` to the frame, by reference if that is cheaper than a copy.
@@ -61,6 +65,9 @@ class FrameWriter {
 
   // Writes until the queue is empty or the socket is full.
   Result<> Flush(int socket);
+  // Writes a short frame with `descriptor` now, or else discards it and returns false. The queue
+  // must be empty.
+  bool TrySendFrame(int socket, FrameType type, Bytes body, int descriptor);
   // True if the last Flush stopped because this user's processes together have RLIMIT_NOFILE
   // descriptors in transit. No event reports the end of that, and the socket stays writable, so
   // call Flush again after kDescriptorRetryDelay.
@@ -82,6 +89,7 @@ class FrameWriter {
     PayloadRef owner;
   };
 
+  bool TryFlushToChannel();
   void Consume(size_t size);
   void Compact();
 
@@ -91,6 +99,10 @@ class FrameWriter {
   std::deque<Reference> references_;
   uint64_t referenced_bytes_ = 0;
   bool is_at_descriptor_limit_ = false;
+  std::shared_ptr<SharedChannel> channel_;
+  uint64_t frame_count_ = 0;  // See FrameReader::frame_count_.
+  uint64_t socket_frame_count_ =
+      0;  // Up to the last frame that has gone, or must go, to the socket.
   // The state at BeginFrame.
   size_t frame_position_ = 0;
   size_t frame_reference_count_ = 0;
@@ -102,15 +114,24 @@ class FrameReader {
  public:
   using Handler = absl::FunctionRef<Result<>(Frame&)>;
 
+  // A handler may call it.
+  void SetChannel(std::shared_ptr<SharedChannel> channel) { channel_ = std::move(channel); }
+  // Null without one. After each Receive, see SharedChannel::ScheduleRead.
+  [[nodiscard]] SharedChannel* GetChannel() const { return channel_.get(); }
+
   // Reads once, about `scratch.size()` bytes at most beyond the current frame, and handles each
   // complete frame. Fails at the end of the stream, on a malformed frame, or if `handler` does.
   Result<> Receive(int socket, MutableBytes scratch, Handler handler);
+  // The same for only the channel, and about `max_size` bytes.
+  Result<> ReceiveFromChannel(size_t max_size, Handler handler);
   // The same for bytes that are already in memory.
   Result<> Parse(Bytes input, Handler handler);
   // The body size of the frame that has arrived in part, or 0.
   [[nodiscard]] size_t GetPartialFrameSize() const { return partial_frame_size_; }
 
  private:
+  // Returns the size of the frame at the start of `input`, which the peer can change meanwhile.
+  Result<size_t> DispatchSharedFrame(Bytes input, Handler handler);
   Result<> Dispatch(Frame frame, Handler handler);
   Result<> AdvancePartialBody(size_t size, Handler handler);
 
@@ -121,6 +142,9 @@ class FrameReader {
   std::array<std::byte, 16> truncated_body_{};  // Replaces a `partial_body_` without memory.
   size_t partial_size_ = 0;
   std::vector<Descriptor> descriptors_;
+  std::shared_ptr<SharedChannel> channel_;
+  // The frames after the hello, which a client exchanges through another reader and writer.
+  uint64_t frame_count_ = 0;
 };
 
 }  // namespace coflow::ipc

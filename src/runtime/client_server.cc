@@ -5,12 +5,15 @@
 #include <unistd.h>
 
 #include "client/session.h"
+#include "ipc/channel_setup.h"
 #include "runtime/log.h"
 
 namespace coflow {
 namespace {
 
 constexpr int kAcceptBatchSize = 16;
+// Marks the token of a channel's wake descriptor, whose other bits are the client's id.
+constexpr uint64_t kChannelTokenFlag = uint64_t{1} << 62;
 constexpr size_t kReservedConnectionCount = 16;
 constexpr size_t kMaxUnchargedFrameBytes = 64 << 10;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
@@ -41,8 +44,10 @@ ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<L
 void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind,
                                Time slice_end) {
   if (token == kFirstToken) return AcceptConnections();
-  Connection* connection = FindConnection(token);
+  Connection* connection = FindConnection(token & ~kChannelTokenFlag);
   if (connection == nullptr) return;
+  const bool is_channel_event = (token & kChannelTokenFlag) != 0;
+  if (is_channel_event && (connection->epoll_events & EPOLLIN) == 0) return;
   if ((epoll_events & EPOLLOUT) != 0) {
     connection->output.is_blocked = false;
     MarkDirty(*connection);
@@ -50,29 +55,62 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
   if (!connection->deferred_admin_requests.empty()) return HandleNextAdminRequest(*connection);
   if (epoll_events == EPOLLOUT) return;
   connection->has_handled_admin_request = false;
-  ReadPacer& pacer = connection->read_pacer;
-  if (is_network_behind && pacer.ShouldSkipIteration()) return;
+  if (!is_network_behind || !connection->read_pacer.ShouldSkipIteration())
+    ReadRequests(*connection, is_channel_event, slice_end);
+  const ipc::SharedChannel* channel = connection->reader.GetChannel();
+  if (channel != nullptr && channel->HasInput()) MarkDirty(*connection);
+}
+
+// A socket stays ready, and WriteOutput signals a channel that has input.
+void ClientServer::DeferEvent(uint64_t token) {
+  if ((token & kChannelTokenFlag) == 0) return;
+  if (Connection* connection = FindConnection(token & ~kChannelTokenFlag)) MarkDirty(*connection);
+}
+
+void ClientServer::ReadRequests(Connection& connection, bool is_channel_event, Time slice_end) {
+  ReadPacer& pacer = connection.read_pacer;
   pacer.StartIteration();
+  const auto handle_frame = [&](ipc::Frame& frame) {
+    pacer.RecordFrame(ipc::kFrameHeaderBytes + frame.body.size());
+    ReleasePartialFrame(connection);
+    return HandleFrame(connection, frame);
+  };
   Result<> received;
   do {
-    received = connection->reader.Receive(
-        connection->socket->Get(),
-        scratch_.GetMutableBytes().first(pacer.StartRead(scratch_.GetSize())),
-        [&](ipc::Frame& frame) {
-          pacer.RecordFrame(ipc::kFrameHeaderBytes + frame.body.size());
-          ReleasePartialFrame(*connection);
-          return HandleFrame(*connection, frame);
-        });
-    ChargePartialFrame(*connection);
-  } while (received && !connection->is_waiting && pacer.ShouldReadAgain() &&
+    const MutableBytes scratch =
+        scratch_.GetMutableBytes().first(pacer.StartRead(scratch_.GetSize()));
+    received = is_channel_event
+                   ? connection.reader.ReceiveFromChannel(scratch.size(), handle_frame)
+                   : connection.reader.Receive(connection.socket->Get(), scratch, handle_frame);
+    ChargePartialFrame(connection);
+  } while (received && !connection.is_waiting && pacer.ShouldReadAgain() &&
            Clock::now() < slice_end);
   if (received) return;
   if (received.error().code == ErrorCode::kInvalidArgument) {
-    LogClientWarning(fmt::format("closed a connection of uid {}: {}", connection->uid,
-                                 received.error().message));
+    LogClientWarning(
+        fmt::format("closed a connection of uid {}: {}", connection.uid, received.error().message));
   }
-  connection->has_failed = true;
-  MarkDirty(*connection);
+  connection.has_failed = true;
+  MarkDirty(connection);
+}
+
+void ClientServer::OpenChannel(Connection& connection, const ipc::Frame& offer) {
+  ClientOutput& output = connection.output;
+  if (std::exchange(connection.has_offered_channel, true) ||
+      channel_count_ >= options_.max_channel_count ||
+      connection.usage->channel_count >= options_.max_channel_count / 2)
+    return;
+  if (!output.is_blocked) output.Flush(connection.socket->Get());
+  if (output.is_blocked) return;
+  const auto channel = ipc::AcceptChannelOffer(offer, output.writer, connection.socket->Get());
+  // The client writes to the channel only once this side has read from it.
+  if (!channel || !ControlEpoll(EPOLL_CTL_ADD, channel->GetWakeDescriptor(),
+                                connection.id | kChannelTokenFlag, EPOLLIN | EPOLLET))
+    return;
+  connection.reader.SetChannel(channel);
+  output.writer.SetChannel(channel);
+  ++channel_count_;
+  ++connection.usage->channel_count;
 }
 
 // A frame's buffer takes no memory until its bytes are read into it.
@@ -176,6 +214,11 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
           if (!std::exchange(connection.has_handled_admin_request, true))
             HandleNextAdminRequest(connection);
         });
+  }
+
+  if (ipc::IsChannelOffer(frame)) {
+    OpenChannel(connection, frame);
+    return {};
   }
 
   auto message = ipc::DecodeRequest(
@@ -401,6 +444,8 @@ void ClientServer::WriteOutput(Connection& connection) {
   if (std::exchange(connection.epoll_events, events) != events) {
     ControlEpoll(EPOLL_CTL_MOD, connection.socket->Get(), connection.id, events);
   }
+  const ipc::SharedChannel* channel = connection.reader.GetChannel();
+  if ((events & EPOLLIN) != 0 && channel != nullptr && channel->HasInput()) channel->ScheduleRead();
 }
 
 Time ClientServer::Flush() {
@@ -452,6 +497,11 @@ void ClientServer::CloseConnection(ClientId client) {
   // The socket stays open until a background thread closes it.
   ControlEpoll(EPOLL_CTL_DEL, connection.socket->Get(), 0, 0);
   shutdown(connection.socket->Get(), SHUT_RDWR);
+  if (const ipc::SharedChannel* channel = connection.reader.GetChannel()) {
+    ControlEpoll(EPOLL_CTL_DEL, channel->GetWakeDescriptor(), 0, 0);
+    --channel_count_;
+    --connection.usage->channel_count;
+  }
   connection.usage->request_count -= connection.requests.size();
   if (--connection.usage->connection_count == 0) usage_by_uid_.erase(connection.uid);
   handler_.HandleDisconnect(client);

@@ -31,6 +31,8 @@ struct ClientServerOptions {
   BootId boot_id = 0;
   // One user may have half of the connections. Root and the daemon's user can always have a few.
   size_t max_connection_count = 4096;
+  // Of the connections with a SharedChannel, which holds two descriptors. One user may have half.
+  size_t max_channel_count = 512;
   // Files and shared memory that one user's flows hold. All users together get a third more.
   size_t max_payload_descriptor_count = 16'384;
   size_t max_request_count = 2'000'000;  // Unanswered, for each user.
@@ -66,6 +68,8 @@ class ClientServer {
   // `is_network_behind`.
   void HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind = false,
                    Time slice_end = {});
+  // Call it in place of HandleEvent for an event that must be reported again.
+  void DeferEvent(uint64_t token);
   // These two never call the handler, and ignore a client that is gone.
   void SendReply(RequestHandle handle, NodeReply reply);
   void SendAdminReply(RequestHandle handle, Result<std::string> result_json);
@@ -83,6 +87,7 @@ class ClientServer {
   enum class RequestKind : uint8_t { kSingleReply, kWatch, kLateWatch, kGather, kService };
   struct UserUsage {
     size_t connection_count = 0;
+    size_t channel_count = 0;
     size_t request_count = 0;
     uint64_t partial_frame_bytes = 0;
     std::vector<ClientId> waiting_clients;  // Their partial frames exceed the limit.
@@ -115,12 +120,15 @@ class ClientServer {
     uint32_t epoll_events = 0;
     bool needs_executor = false;  // Until its streams have ended.
     bool has_hello = false;
+    bool has_offered_channel = false;
     bool is_slow = false;
     bool is_dirty = false;
     bool has_failed = false;
   };
 
   void AcceptConnections();
+  void ReadRequests(Connection& connection, bool is_channel_event, Time slice_end);
+  void OpenChannel(Connection& connection, const ipc::Frame& offer);
   Result<> HandleFrame(Connection& connection, ipc::Frame& frame);
   // Null if `uid` may pass no further descriptor.
   std::shared_ptr<const void> GetDescriptorToken(uint32_t uid);
@@ -149,6 +157,7 @@ class ClientServer {
   ClientId next_client_id_ = kFirstToken + 1;
   absl::flat_hash_map<ClientId, std::unique_ptr<Connection>> connections_;
   std::unordered_map<uint32_t, UserUsage> usage_by_uid_;
+  size_t channel_count_ = 0;
   std::vector<ClientId> dirty_clients_;
   absl::flat_hash_set<ClientId> descriptor_limited_clients_;  // Written at `write_retry_time_`.
   Time write_retry_time_ = kNever;

@@ -179,6 +179,7 @@ Result<> NodeRuntime::OpenClientSocket() {
   const auto descriptor_limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
   ClientServerOptions options{.host = host_.id, .boot_id = boot_id_, .executor = &*executor_};
   options.max_connection_count = std::min(options.max_connection_count, descriptor_limit / 4);
+  options.max_channel_count = std::min(options.max_channel_count, descriptor_limit / 32);
   options.max_payload_descriptor_count =
       std::min(options.max_payload_descriptor_count, descriptor_limit / 4);
   // The node can pass all the calls that it holds to one client before that reads the first.
@@ -285,7 +286,10 @@ void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
     if (event.data.u64 < ClientServer::kFirstToken) continue;
     const Time now = Clock::now();
     if (!slice_end) slice_end = now + kTimeSlice;
-    if (now > *slice_end) return;
+    if (now > *slice_end) {
+      clients_->DeferEvent(event.data.u64);
+      continue;
+    }
     clients_->HandleEvent(event.data.u64, event.events, socket_delay_ > ReadPacer::kMaxSocketDelay,
                           *slice_end);
   }

@@ -49,6 +49,7 @@ class ClientTest : public testing::Test, private RequestHandler {
       epoll_event event{};
       server_->Flush();
       while (epoll_wait(epoll_.Get(), &event, 1, 0) == 1) {
+        socket_event_count_ += event.data.u64 == ClientServer::kFirstToken + 1;
         server_->HandleEvent(event.data.u64, event.events);
         server_->Flush();
       }
@@ -75,6 +76,7 @@ class ClientTest : public testing::Test, private RequestHandler {
   std::optional<ClientServer> server_;
   std::vector<std::pair<RequestHandle, ClientRequest>> requests_;
   int disconnect_count_ = 0;
+  int socket_event_count_ = 0;  // Of the first connection.
 
  private:
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override {
@@ -625,6 +627,83 @@ TEST_F(ClientTest, ListHostsFailsInACallback) {
   std::promise<Result<std::vector<HostInfo>>> hosts;
   client->RunAt(Clock::now(), [&] { hosts.set_value(client->ListHosts()); });
   EXPECT_TRUE(HasError(hosts.get_future().get(), ErrorCode::kInvalidArgument, "callback"));
+}
+
+class ClientChannelTest : public ClientTest {
+ protected:
+  void StartService() {
+    client_ = Connect().value();
+    client_->ServeAsync(
+        "test", [](const Request& request) { request.Reply(std::string(1000, 'x')); }, {}, nullptr);
+    AcceptService();
+  }
+  void AcceptService() {
+    ASSERT_TRUE(ServeUntil([&] { return !requests_.empty(); }));
+    service_ = std::exchange(requests_, {}).front().first;
+    server_->SendReply(service_, Done{});
+  }
+  void SendCall() {
+    server_->SendReply(service_, ServiceCall{.call_id = ++last_call_id_,
+                                             .deadline = Clock::now() + 1h,
+                                             .payload = payload_});
+  }
+  void RunCalls(int count) {
+    for (int index = 0; index < count; ++index) {
+      SendCall();
+      ASSERT_TRUE(ServeUntil([&] { return !requests_.empty(); }));
+      ASSERT_EQ(std::get<AnswerRequest>(requests_[0].second).call_id, last_call_id_);
+      requests_.clear();
+    }
+  }
+
+  std::unique_ptr<Client> client_;
+  RequestHandle service_;
+  uint64_t last_call_id_ = 0;
+  PayloadRef payload_ = EncodeRequests({.shards = {{3}}}, {}).value()[0];
+};
+
+TEST_F(ClientChannelTest, CallsOfABusyServiceBypassTheSocketAlsoAfterARestart) {
+  StartService();
+  for (int round = 0; round < 2; ++round) {
+    RunCalls(30);
+    socket_event_count_ = 0;
+    RunCalls(30);
+    EXPECT_EQ(socket_event_count_, 0);
+    server_.reset();
+    StartServer();
+    AcceptService();
+  }
+}
+
+TEST_F(ClientChannelTest, ClientKeepsItsSocketAtTheLimitOfChannels) {
+  server_options_.max_channel_count = 0;
+  server_.reset();
+  StartServer();
+  StartService();
+  RunCalls(60);
+  EXPECT_GE(socket_event_count_, 60);
+}
+
+TEST_F(ClientChannelTest, DeferredEventIsReportedAgain) {
+  StartService();
+  RunCalls(30);
+  SendCall();
+  server_->Flush();
+  epoll_event event{};
+  ASSERT_EQ(epoll_wait(epoll_.Get(), &event, 1, 60'000), 1);
+  server_->DeferEvent(event.data.u64);
+  EXPECT_TRUE(ServeUntil([&] { return !requests_.empty(); }));
+}
+
+TEST_F(ClientChannelTest, AnswersAreReadAfterAPauseForUnreadReplies) {
+  server_options_.pause_bytes = 0;
+  server_.reset();
+  StartServer();
+  StartService();
+  RunCalls(30);
+  payload_ = EncodeRequests({.request = std::string(60'000, 'x'), .shards = {{3}}}, {}).value()[0];
+  for (int index = 0; index < 100; ++index) SendCall();
+  EXPECT_TRUE(ServeUntil([&] { return requests_.size() == 100; }));
 }
 
 TEST_F(ClientTest, AnyExceptionOfAHandlerFailsItsRequest) {
