@@ -1,7 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include <fstream>
 #include <iostream>
 
 #include "base/error.h"
@@ -13,7 +12,6 @@
 #include "cluster/cluster_flags.h"
 #include "commands/report_file.h"
 #include "harness/workload_flags.h"
-#include "ipc/descriptor.h"
 
 namespace coflow {
 namespace {
@@ -192,12 +190,9 @@ class MergeCommand final : public Command {
     for (const std::string& text : faults_) {
       if (auto added = AddFault(text, total); !added) return tl::unexpected(added.error());
     }
-    if (!outcomes_path_.empty()) {
-      std::ofstream file(outcomes_path_);
-      WriteOutcomes(*trace, total.summary, file);
-      if (!file.flush()) return ipc::MakeSystemError(errno, "cannot write " + outcomes_path_);
-    }
-    return PrintBenchResult(output, report_, BuildBenchResult(*trace, std::move(total)));
+    return WriteOutcomes(*trace, total.summary, outcomes_path_).and_then([&] {
+      return PrintBenchResult(output, report_, BuildBenchResult(*trace, std::move(total)));
+    });
   }
 
  private:

@@ -58,6 +58,7 @@ class SimCommand final : public Command {
     for (CLI::Option* flag : AddConditionFlags(app, options_.conditions)) flag->excludes(faults);
     AddDurationOption(app, "--fault-interval", options_.fault_interval,
                       "Mean time between faults; default: a 25th of the run, at most 1s");
+    app.add_option("--outcomes", outcomes_path_, "Write a CSV row for each coflow here");
     app.add_option("--history", options_.history_path,
                    "Write what clients sent and got back to this file");
     report_.AddOption(app);
@@ -113,9 +114,10 @@ class SimCommand final : public Command {
     progress.Clear();
     if (!result) return tl::unexpected(result.error());
     output.PrintResult(result->json, FormatResult(result->json));
-    if (auto written = report_.Write("sim, " + options_.policy_name, result->json); !written) {
-      return tl::unexpected(written.error());
-    }
+    const auto written = WriteOutcomes(*trace, result->summary, outcomes_path_).and_then([&] {
+      return report_.Write("sim, " + options_.policy_name, result->json);
+    });
+    if (!written) return tl::unexpected(written.error());
     return result->json["violations"] == 0 ? ExitCode::kSuccess : ExitCode::kCheckFailed;
   }
 
@@ -232,6 +234,7 @@ class SimCommand final : public Command {
   }
 
   SimulationOptions options_;
+  std::string outcomes_path_;
   ReportOption report_;
   std::string faults_ = "none";
   std::vector<std::string> settings_;

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
+#include <fstream>
 #include <set>
 
+#include "base/error.h"
 #include "harness/gather_replay.h"
 
 namespace coflow {
@@ -298,7 +301,9 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
   return result;
 }
 
-void WriteOutcomes(const Trace& trace, const RunSummary& summary, std::ostream& output) {
+Result<> WriteOutcomes(const Trace& trace, const RunSummary& summary, const std::string& path) {
+  if (path.empty()) return {};
+  std::ofstream output(path);
   output << "start_ms,timeout_ms,api,lead,flows,receivers,bytes,on_time,end_ms,miss_reason\n";
   for (CoflowIndex index = 0; index < trace.coflows.size(); ++index) {
     const TraceCoflow& coflow = trace.coflows[index];
@@ -311,6 +316,8 @@ void WriteOutcomes(const Trace& trace, const RunSummary& summary, std::ostream& 
         lead.ended ? fmt::format("{:.1f}", ToMilliseconds(*lead.ended - coflow.start)) : "",
         lead.is_missed ? GetName(lead.miss_reason) : "");
   }
+  if (output.flush()) return {};
+  return MakeError(ErrorCode::kInternal, "cannot write {}: {}", path, std::strerror(errno));
 }
 
 std::string FormatResult(const Json& result) {

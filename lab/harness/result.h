@@ -26,8 +26,8 @@ nlohmann::ordered_json BuildResult(const WorkloadOptions& workload, const Trace&
                                    const RunSummary& summary, const TransportTotals& totals,
                                    const CheckOptions& check_options = {});
 
-// Writes a CSV row for each coflow.
-void WriteOutcomes(const Trace& trace, const RunSummary& summary, std::ostream& output);
+// Writes a CSV row for each coflow, unless `path` is empty.
+Result<> WriteOutcomes(const Trace& trace, const RunSummary& summary, const std::string& path);
 
 // A few lines for a terminal.
 std::string FormatResult(const nlohmann::ordered_json& result);
