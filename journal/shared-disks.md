@@ -34,3 +34,19 @@ unchanged. An unconditional delay was not built: it would add tens of millisecon
 | 0 | 87,800 | 50,000 | 32.1% |
 | 16, at most 60 ms | 56,000 | 1,200 | 61.8% |
 | 64, at most 120 ms (chosen) | 40,300 | 170 | 77.5% |
+
+## The delay started without a queue
+
+In the simulator, on 600 quiet hosts with a disk each and syncs of 2 ms, a fan-out of `search` took 92 ms whatever its size, and a shuffle 38 ms. I first suspected the witnesses' round trips.
+But the receivers were delaying their syncs. A wait for a record that an earlier sync was already writing ended soon, and became the device's minimum. Every ordinary sync then looked like a queue.
+On hosts that lose CPU time, the mean also includes the event loop's own lateness.
+
+Simulator, `search` with a round trip of 4 ms, seed 1; the median latency of a fan-out in ms. The noisy hosts lose up to 60% of their time, 10 ms at once.
+The last column is `crossed` on 96 daemons that share one disk of a busy machine, seeds 5 and 6.
+
+| Version | Quiet | Noisy | On time on the shared disk, % |
+|---|---|---|---|
+| Before | 92 | 138 | 66, 74 |
+| Only a sync of a new record is a sample | 41 | 94 | 62, 59 |
+| **That, and the queue is measured by the minimum of each four samples** | | 86 | 67, 67 |
+| No delay at all | | 86 | 65, 32 |

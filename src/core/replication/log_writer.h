@@ -30,6 +30,7 @@ class LogWriter {
 
   template <typename Message>
   PayloadRef AppendRecord(Group group, const Message& record, PayloadRef payload = nullptr) {
+    append_time_ = services_.now;
     record_buffer_.clear();
     EncodeTagged<Record>(record_buffer_, record);
     return store_.Append(group, record_buffer_, std::move(payload));
@@ -64,6 +65,10 @@ class LogWriter {
   std::deque<Waiter> waiters_;
   Duration sync_latency_ = 300us;
   Duration min_sync_latency_ = 1s;
+  Duration standing_sync_latency_{};  // The smoothed minimum of a few consecutive samples.
+  Duration window_min_latency_ = Duration::max();
+  int window_sample_count_ = 0;
+  Time append_time_;
   Duration max_queueing_time_{};
   Timer sync_timer_;
   std::vector<std::byte> record_buffer_;
