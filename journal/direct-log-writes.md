@@ -91,3 +91,16 @@ Seed 11, alternating within each pair of rows; percent on time, and in parenthes
 
 By calculation that copies a quarter as much, for up to 1.1 GB of segments. A log of its own for long-lived records would copy
 nothing, and by the second row would meet the target; it needs a new disk format, and was not built.
+
+## When to prewrite
+
+A shuffle's log only grows, so no segment is recycled, and prewriting doubled its writes. Only syncs of 4 MiB stopped it, but group commit made them 0.3 to 3 MiB.
+`lab/benchmarks/store/flow_sizes.py` on a busy machine, whose disk varied from 1.4 to 2.2 GB/s; one run each. Two copies need twice the payload.
+
+| Prewritten while the mean sync is below | Writes for flows of 16 KiB, and of 256 KiB | Payload, MB/s |
+|---|---|---|
+| 4 MiB | 4.3, 3.9 | 437, 611 |
+| 512 KiB | 3.0, 2.7 | 318, 598 |
+| **128 KiB** | 2.3, 2.3 | 746, 624 |
+
+The rest is the 64 KiB of zeros after each frame and a sixteenth of each segment, both of which let a full disk recover. `fallocate` would not write them, but not every file system has it.

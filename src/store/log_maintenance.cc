@@ -18,8 +18,9 @@ constexpr uint64_t kCostShareDivisor = 64;
 // small records at each rotation.
 constexpr uint64_t kRecordCostBytes = 1024;
 constexpr uint64_t kDropCostBytes = 64;
-// With syncs this large, prewriting costs more bandwidth than it saves in metadata writes.
-constexpr uint64_t kMaxPrewrittenSyncBytes = uint64_t{4} << 20;
+// With syncs this large, prewriting costs more bandwidth than the zeros and the metadata with which
+// each sync extends the file. See journal/direct-log-writes.md.
+constexpr uint64_t kMaxPrewrittenSyncBytes = uint64_t{128} << 10;
 // With more reads of evicted payloads in a tick, a reader is behind. It catches up only if new
 // segments are in the page cache.
 constexpr uint64_t kMaxDirectReadCount = 400;
