@@ -19,6 +19,8 @@ extern "C" {
 
 /* As a receiver: the lead. As a sender: any host. */
 #define COFLOW_UNKNOWN_HOST 0xFFFF
+/* As the version of a registration: it serves all versions. */
+#define COFLOW_ANY_VERSION "*"
 /* Keep transferring after a miss; the status stays missed. */
 #define COFLOW_FINISH_LATE 1u
 /* Nothing is synced, copied or replicated, so a restart of a node can lose the coflow's status and
@@ -198,6 +200,24 @@ typedef struct coflow_gather_extras {
   uint32_t required_reply_count;
 } coflow_gather_extras;
 
+/* The shards of a gather by id, whose options have no `shards`. */
+typedef struct coflow_shard_selection {
+  const uint64_t* shard_ids; /* `shard_requests` has one request for each. */
+  size_t shard_id_count;
+  const char* version;             /* NULL: the node chooses one. */
+  const uint16_t* preferred_hosts; /* A healthy replica on one of these is asked first. */
+  size_t preferred_host_count;
+} coflow_shard_selection;
+
+/* What a registration serves. A pointer that is NULL has the default in coflow_serve_shards, and
+ * keeps the current value in coflow_update_service. */
+typedef struct coflow_served_shards {
+  const uint64_t* shard_ids;
+  size_t shard_id_count;
+  const char* version;    /* By default none. COFLOW_ANY_VERSION serves every version. */
+  const uint32_t* weight; /* By default 100. */
+} coflow_served_shards;
+
 /* The verified reply of one shard, or its error. */
 typedef struct coflow_shard_result {
   coflow_bytes payload;
@@ -229,11 +249,15 @@ typedef struct coflow_gather_handle coflow_gather_handle;
 
 /* A handler may block, and may answer `request` later, from any thread. */
 typedef void (*coflow_handler)(void* context, coflow_request* request);
-/* These three run like a coflow_update_callback. Their arguments are valid until they return. */
+/* These four run like a coflow_update_callback. Their arguments are valid until they return. */
 typedef void (*coflow_callback)(void* context);
 typedef void (*coflow_shard_result_callback)(void* context, const coflow_shard_result* result);
 typedef void (*coflow_gather_update_callback)(void* context, coflow_error error,
                                               const coflow_gather_update* update);
+/* In the final update, `version` is that of the replies. Otherwise it is empty. */
+typedef void (*coflow_versioned_update_callback)(void* context, coflow_error error,
+                                                 const coflow_gather_update* update,
+                                                 const char* version);
 
 /* The library's version, such as "0.1.0". */
 const char* coflow_get_version(void);
@@ -280,12 +304,27 @@ coflow_error coflow_serve_with_concurrency(coflow_client* client, const char* se
                                            coflow_handler handler, void* context,
                                            const coflow_serve_options* options,
                                            uint32_t concurrency);
+/* The same for shard ids and a version. It returns once other hosts can find the shards, and
+ * `handler` can run before that. `concurrency` may be 0. */
+coflow_error coflow_serve_shards(coflow_client* client, const char* service, coflow_handler handler,
+                                 void* context, const coflow_serve_options* options,
+                                 uint32_t concurrency, const coflow_served_shards* shards);
+/* Changes the registration of coflow_serve_shards. It returns once other hosts know the change, and
+ * the requests for what it removes are answered. `current_version` selects the registration, and
+ * may be NULL if the client has only one for `service`. */
+coflow_error coflow_update_service(coflow_client* client, const char* service,
+                                   const char* current_version, const coflow_served_shards* shards);
 /* Sends new requests for `service` elsewhere, and cancels those that are still unanswered after 10
  * s. Unless it is called from a callback or a handler, it waits for the answers and the handlers.
  */
 coflow_error coflow_stop_serving(coflow_client* client, const char* service);
 coflow_error coflow_stop_serving_with_timeout(coflow_client* client, const char* service,
                                               int64_t timeout_ns);
+/* The same for only the registrations that have `version`, or for all if it is NULL. */
+coflow_error coflow_stop_serving_version(coflow_client* client, const char* service,
+                                         const char* version, int64_t timeout_ns);
+/* The version for which the handler must answer. It stays valid until `request` is answered. */
+coflow_error coflow_get_request_version(const coflow_request* request, const char** version);
 /* The id that the caller chose for the shard, or else its index. */
 coflow_error coflow_get_shard_id(const coflow_request* request, uint64_t* shard_id);
 /* The pairs stay valid until `request` is answered. */
@@ -311,6 +350,13 @@ coflow_error coflow_gather(coflow_client* client, const coflow_gather_options* o
 coflow_error coflow_gather_with_extras(coflow_client* client, const coflow_gather_options* options,
                                        const coflow_gather_extras* extras,
                                        coflow_gather_result** result);
+/* The same by shard id. With `shards` in `options`, `selection` may name only a version. */
+coflow_error coflow_gather_shards(coflow_client* client, const coflow_gather_options* options,
+                                  const coflow_gather_extras* extras,
+                                  const coflow_shard_selection* selection,
+                                  coflow_gather_result** result);
+/* The version of the replies, for the query's next phase. It is valid as long as `result`. */
+coflow_error coflow_get_result_version(const coflow_gather_result* result, const char** version);
 /* Accepts NULL. */
 void coflow_free_gather_result(coflow_gather_result* result);
 /* Starts a gather, and reports each shard's result and each change of the status. If it returns
@@ -328,6 +374,13 @@ coflow_error coflow_start_gather_with_extras(coflow_client* client,
                                              coflow_shard_result_callback on_result,
                                              coflow_gather_update_callback on_update, void* context,
                                              coflow_gather_handle** handle);
+/* The same by shard id; see coflow_gather_shards. */
+coflow_error coflow_start_gather_shards(coflow_client* client, const coflow_gather_options* options,
+                                        const coflow_gather_extras* extras,
+                                        const coflow_shard_selection* selection,
+                                        coflow_shard_result_callback on_result,
+                                        coflow_versioned_update_callback on_update, void* context,
+                                        coflow_gather_handle** handle);
 /* Ends the gather, unless it has ended or its client is closed. */
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle);
 /* The gather keeps running. Accepts NULL. */

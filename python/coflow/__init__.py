@@ -16,13 +16,14 @@ from coflow._errors import (
 )
 from coflow._flow_reader import FlowReader
 from coflow._gather import AsyncGather, Gather, GatherUpdate, Reply
-from coflow._native import VERSION, Spec
+from coflow._native import ANY_VERSION, VERSION, Spec
 from coflow._serving import Request
 from coflow._values import CoflowReport, ExpectedFlow, MissReason, ReadResult, Status, StatusUpdate
 
 __version__ = VERSION
 
 __all__ = [
+    "ANY_VERSION",
     "AsyncClient",
     "AsyncGather",
     "AsyncSendHandle",

@@ -6,7 +6,13 @@ from typing import Any, Self
 from coflow import _base
 from coflow._base import BaseClient, BaseSendHandle, Parameters, Path, ResultType, StartMethod
 from coflow._gather import AsyncGather
-from coflow._native import DEFAULT_DRAIN_TIMEOUT, Connection, Operation, Spec
+from coflow._native import (
+    DEFAULT_DRAIN_TIMEOUT,
+    DEFAULT_VERSION_WEIGHT,
+    Connection,
+    Operation,
+    Spec,
+)
 from coflow._serving import Handler, LoopService
 from coflow._values import StatusUpdate, decode_update
 from coflow._waiting import LoopWaiter
@@ -95,6 +101,9 @@ class AsyncClient(
         concurrency: int = 0,
         allowed_uids: Iterable[int] = (),
         allow_all_users: bool = False,
+        shard_ids: Iterable[int] = (),
+        version: str = "",
+        weight: int = DEFAULT_VERSION_WEIGHT,
     ) -> None:
         """See `Client.serve`. `handler` runs in the event loop, so it must not block.
 
@@ -103,18 +112,23 @@ class AsyncClient(
         capacity as `concurrency`. Without it, the number of tasks is not limited.
         """
         arguments = service, allowed_uids, allow_all_users, 1, concurrency
-        with self._start_serve(*arguments) as (queue, registered):
+        with self._start_serve(*arguments, shard_ids, version, weight) as (queue, registered):
+            # The first requests can precede the result, which waits for the last host.
+            tasks = LoopService(service, queue, handler, self)
             await self._wait_for_reply(registered)
-            self._services.append(LoopService(service, queue, handler, self))
+            self._services.append(tasks)
 
-    async def stop_serving(self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT) -> None:
+    async def stop_serving(
+        self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT, *, version: str | None = None
+    ) -> None:
         """See `Client.stop_serving`."""
-        for tasks, drained in self._start_drain(service, timeout):
+        for tasks, drained in self._start_drain(service, timeout, version):
             await self._wait_for_reply(drained)
             await tasks.wait_for_handlers()
         self._remove_drained_services()
 
     list_hosts = _make_coroutine(BaseClient._start_list_hosts)
+    update_service = _make_coroutine(BaseClient._start_update_service)
     open = _make_coroutine(BaseClient._start_open)
     read = _make_coroutine(BaseClient._start_read)
     release = _make_coroutine(BaseClient._start_release)

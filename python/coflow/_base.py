@@ -124,7 +124,7 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
     def gather(
         self,
         service: str,
-        shards: Iterable[int | Iterable[int]],
+        shards: Iterable[int | Iterable[int]] = (),
         request: Buffer = b"",
         *,
         timeout: float | None = None,
@@ -139,17 +139,22 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         required_reply_count: int = 0,
         metadata: Metadata = (),
         shard_ids: Iterable[int] = (),
+        version: str | None = None,
+        preferred_hosts: Iterable[int] = (),
     ) -> GatherType:
         """Sends `request` to `service` on each shard, and returns the gather without a wait.
 
-        A shard is a host id, or the ids of its replicas. `shard_requests` gives each shard its own
-        request instead. `timeout` is in seconds. A gather with a `parent` needs none: it gets most
-        of the time that the parent has left, and is cancelled with it. A nonzero `min_reply_count`
-        stops the gather after that many replies.
+        The node finds the replicas of `shard_ids`, and asks those on `preferred_hosts` first. All
+        have one `version`, which the node chooses unless it is given. Alternatively, `shards` lists
+        each shard as a host id, or as the ids of its replicas.
+
+        `shard_requests` gives each shard its own request. `timeout` is in seconds. A gather with a
+        `parent` needs none: it gets most of the time that the parent has left, and is cancelled
+        with it. A nonzero `min_reply_count` stops the gather after that many replies.
 
         `expected_handler_time`, in seconds, helps overloaded shards to choose what to demote. With
         a `required_reply_count`, the gather is worth running while that many shards can answer.
-        Handlers get `metadata`, and their element of `shard_ids`; a nested gather inherits both.
+        Handlers get `metadata`, which a nested gather inherits.
 
         With `zero_copy`, payloads are read-only memoryviews. Set it for replies of megabytes, whose
         copy adds about a third to the gather's time (journal/python-binding.md). It is off because
@@ -174,6 +179,8 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
             check_integer("required_reply_count", required_reply_count, 2**32),
             encode_metadata(metadata) if metadata else [],
             shard_ids,
+            version,
+            preferred_hosts,
         )
         return self._gather_class(self._connection.gather(options, not zero_copy), self)
 
@@ -267,6 +274,9 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         allow_all_users: bool,
         thread_count: int,
         concurrency: int,
+        shard_ids: Iterable[int],
+        version: str,
+        weight: int,
     ) -> Iterator[tuple[RequestQueue, Operation]]:
         """Yields the queue and its registration, which an exception in the block withdraws."""
         queue, registered = self._connection.serve(
@@ -275,6 +285,9 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
             allow_all_users,
             check_integer("thread_count", thread_count, 2**32),
             check_integer("concurrency", concurrency, 2**32),
+            shard_ids,
+            version,
+            check_integer("weight", weight, 2**32),
         )
         try:
             yield queue, registered
@@ -282,12 +295,37 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
             queue.drain(0)
             raise
 
-    def _start_drain(self, name: str | None, timeout: float) -> list[tuple[ServiceType, Operation]]:
-        """Retires the services called `name`, or all. Returns those that can be awaited."""
+    def _start_update_service(
+        self,
+        service: str,
+        *,
+        shard_ids: Iterable[int] | None = None,
+        version: str | None = None,
+        weight: int | None = None,
+        current_version: str | None = None,
+    ) -> PendingResult[None]:
+        """Changes the given values of this client's registration for `service`.
+
+        It returns once other hosts know the change, and the requests for the shards or the version
+        that it removes are answered. `current_version` selects one of several registrations.
+        """
+        if weight is not None:
+            weight = check_integer("weight", weight, 2**32)
+        arguments = service, shard_ids, version, weight, current_version
+        return PendingResult(self._connection.update_service(*arguments), _decode_none)
+
+    def _start_drain(
+        self, name: str | None, timeout: float, version: str | None = None
+    ) -> list[tuple[ServiceType, Operation]]:
+        """Retires the services with `name` and `version`. Returns those that can be awaited."""
         if self._process_id != os.getpid():  # They belong to the parent.
             return []
         self._remove_drained_services()
-        services = [service for service in self._services[:] if name in (None, service.name)]
+        services = [
+            service
+            for service in self._services[:]
+            if name in (None, service.name) and version in (None, service.get_version())
+        ]
         drains = [(service, service.start_drain(timeout)) for service in services]
         return [] if any(service.is_in_handler() for service in services) else drains
 

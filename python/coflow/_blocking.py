@@ -6,7 +6,7 @@ from typing import Any, Self
 from coflow import _base
 from coflow._base import BaseClient, BaseSendHandle, Parameters, Path, ResultType, StartMethod
 from coflow._gather import Gather
-from coflow._native import DEFAULT_DRAIN_TIMEOUT, Operation, Spec
+from coflow._native import DEFAULT_DRAIN_TIMEOUT, DEFAULT_VERSION_WEIGHT, Operation, Spec
 from coflow._serving import Handler, ThreadService
 from coflow._values import StatusUpdate, decode_update
 from coflow._waiting import wait_for_reply
@@ -97,6 +97,9 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         concurrency: int = 0,
         allowed_uids: Iterable[int] = (),
         allow_all_users: bool = False,
+        shard_ids: Iterable[int] = (),
+        version: str = "",
+        weight: int = DEFAULT_VERSION_WEIGHT,
     ) -> None:
         """Registers `service`, and calls `handler` for each request on background threads.
 
@@ -104,26 +107,34 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         keeps the request and returns None; `concurrency` then states how many requests the job can
         work on at once, and limits the unanswered ones to that. Besides this user and root, only
         `allowed_uids` may call the service, unless `allow_all_users` is set.
+
+        With `shard_ids`, gathers by id find this process, and it returns once they can. A gather
+        that names no `version` chooses one by `weight`.
         """
         arguments = service, allowed_uids, allow_all_users, thread_count, concurrency
-        with self._start_serve(*arguments) as (queue, registered):
-            wait_for_reply(registered)
+        with self._start_serve(*arguments, shard_ids, version, weight) as (queue, registered):
+            # The first requests can precede the result, which waits for the last host.
             threads = ThreadService(service, queue, handler, self, thread_count)
-            self._services.append(threads)
             threads.start_threads()
+            wait_for_reply(registered)
+            self._services.append(threads)
 
-    def stop_serving(self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT) -> None:
+    def stop_serving(
+        self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT, *, version: str | None = None
+    ) -> None:
         """Sends new requests elsewhere, and waits for the answers to the running ones.
 
         Requests that are unanswered after `timeout` seconds are cancelled. It then waits for the
-        running handlers. Called from a handler of `service`, it does not wait.
+        running handlers. Called from a handler of `service`, it does not wait. With a `version`,
+        only the registrations that have it stop.
         """
-        for threads, drained in self._start_drain(service, timeout):
+        for threads, drained in self._start_drain(service, timeout, version):
             wait_for_reply(drained)
             threads.wait_for_handlers()
         self._remove_drained_services()
 
     list_hosts = _make_blocking(BaseClient._start_list_hosts)
+    update_service = _make_blocking(BaseClient._start_update_service)
     open = _make_blocking(BaseClient._start_open)
     read = _make_blocking(BaseClient._start_read)
     release = _make_blocking(BaseClient._start_release)

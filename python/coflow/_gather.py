@@ -35,6 +35,8 @@ class GatherUpdate:
     """The replies so far, not counting errors."""
     absent_shards: list[int]
     """If the status is missed: the indexes of the shards that failed or have no result."""
+    version: str = ""
+    """In the final update: the version of the replies, which a later phase passes as `version`."""
 
     @property
     def is_final(self) -> bool:

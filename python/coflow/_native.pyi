@@ -2,6 +2,8 @@ from collections.abc import Iterable
 from typing import Any
 
 VERSION: str
+ANY_VERSION: str
+DEFAULT_VERSION_WEIGHT: int
 MAX_FLOW_COUNT: int
 DEFAULT_DRAIN_TIMEOUT: float
 
@@ -48,6 +50,7 @@ class Request:
     payload: bytes
     shard_index: int
     shard_id: int
+    version: str
     metadata: list[tuple[bytes, bytes]]
     deadline: float
     coflow_id: int
@@ -64,6 +67,7 @@ class RequestQueue:
     def take_request(self) -> Request | None: ...
     def finish_handler(self, request: Request, /) -> None: ...
     def drain(self, timeout_ns: int, /) -> Operation: ...
+    def get_version(self) -> str: ...
     def is_closed(self) -> bool: ...
 
 class GatherOptions:
@@ -83,6 +87,8 @@ class GatherOptions:
         required_reply_count: int,
         metadata: list[tuple[bytes, bytes]],
         shard_ids: Iterable[int],
+        version: str | None,
+        preferred_hosts: Iterable[int],
         /,
     ) -> None: ...
 
@@ -104,8 +110,20 @@ class Connection:
         allow_all_users: bool,
         thread_count: int,
         concurrency: int,
+        shard_ids: Iterable[int],
+        version: str,
+        weight: int,
         /,
     ) -> tuple[RequestQueue, Operation]: ...
+    def update_service(
+        self,
+        service: str,
+        shard_ids: Iterable[int] | None,
+        version: str | None,
+        weight: int | None,
+        current_version: str | None,
+        /,
+    ) -> Operation: ...
     def create_spec(
         self,
         coflow_id: int,

@@ -37,13 +37,18 @@ class Request:
 
     @property
     def shard_index(self) -> int:
-        """The index of the requested shard in the caller's `shards`."""
+        """The index of the requested shard in the caller's `shard_ids` or `shards`."""
         return self._native.shard_index
 
     @property
     def shard_id(self) -> int:
         """The id that the caller chose for the shard in `shard_ids`, or else its index."""
         return self._native.shard_id
+
+    @property
+    def version(self) -> str:
+        """The version of the registration. For `ANY_VERSION`, that of the caller, if it has one."""
+        return self._native.version
 
     @property
     def metadata(self) -> dict[str, str]:
@@ -114,6 +119,9 @@ class Service(abc.ABC):
     @abc.abstractmethod
     def is_in_handler(self) -> bool:
         """Returns True if the caller is one of this service's handlers."""
+
+    def get_version(self) -> str:
+        return self._queue.get_version()
 
     def start_drain(self, timeout: float) -> _native.Operation:
         """Retires the service. The operation ends once its requests are answered or cancelled."""

@@ -43,15 +43,17 @@ auto ConvertElements(std::string_view name, py::handle iterable, size_t max_coun
   return elements;
 }
 
-HostId ConvertReplica(py::handle replica) {
+HostId ConvertHost(std::string_view name, py::handle replica) {
   const Py_ssize_t id =
       PyIndex_Check(replica.ptr()) != 0 ? PyNumber_AsSsize_t(replica.ptr(), nullptr) : -1;
   if (id >= 0 && id < kUnknownHost) return static_cast<HostId>(id);
   PyErr_Clear();
-  RaiseError({ErrorCode::kInvalidArgument,
-              fmt::format("a replica in shards must be a host id from 0 to {}, got {}",
-                          kUnknownHost - 1, std::string(py::repr(replica)))});
+  RaiseError(
+      {ErrorCode::kInvalidArgument, fmt::format("{} must be a host id from 0 to {}, got {}", name,
+                                                kUnknownHost - 1, std::string(py::repr(replica)))});
 }
+
+HostId ConvertReplica(py::handle replica) { return ConvertHost("a replica in shards", replica); }
 
 uint64_t ConvertShardId(py::handle shard_id) {
   const auto integer = py::reinterpret_steal<py::object>(PyNumber_Index(shard_id.ptr()));
@@ -75,7 +77,8 @@ GatherOptions BuildGatherOptions(std::string service, py::handle shards, py::han
                                  std::optional<uint32_t> service_owner_uid, uint32_t weight,
                                  CoflowId id, int64_t expected_handler_time_ns,
                                  uint32_t required_reply_count, Metadata metadata,
-                                 py::handle shard_ids) {
+                                 py::handle shard_ids, std::optional<std::string> version,
+                                 py::handle preferred_hosts) {
   GatherOptions options{.service = std::move(service),
                         .timeout = Duration(timeout_ns),
                         .min_reply_count = min_reply_count,
@@ -85,8 +88,12 @@ GatherOptions BuildGatherOptions(std::string service, py::handle shards, py::han
                         .id = id,
                         .expected_handler_time = Duration(expected_handler_time_ns),
                         .required_reply_count = required_reply_count,
-                        .metadata = std::move(metadata)};
-  options.shard_ids = ConvertElements("shard_ids", shard_ids, kMaxShardCount, ConvertShardId);
+                        .metadata = std::move(metadata),
+                        .version = std::move(version)};
+  options.shard_ids = ConvertShardIds(shard_ids);
+  options.preferred_hosts = ConvertElements(
+      "preferred_hosts", preferred_hosts, kMaxShardCount,
+      [](py::handle host) { return ConvertHost("an element of preferred_hosts", host); });
   options.request = ConvertBuffer(request);
   options.shards = ConvertElements("shards", shards, kMaxShardCount, ConvertShard);
   options.shard_requests =
@@ -117,6 +124,7 @@ void DefineRequest(py::module_& module) {
           "payload", [](const Request& request) { return ConvertToBytes(request.GetPayload()); })
       .def_property_readonly("shard_index", &Request::GetShardIndex)
       .def_property_readonly("shard_id", &Request::GetShardId)
+      .def_property_readonly("version", &Request::GetVersion)
       .def_property_readonly("metadata",
                              [](const Request& request) {
                                py::list pairs;
@@ -148,6 +156,10 @@ void DefineRequest(py::module_& module) {
 
 }  // namespace
 
+std::vector<uint64_t> ConvertShardIds(py::handle shard_ids) {
+  return ConvertElements("shard_ids", shard_ids, kMaxShardCount, ConvertShardId);
+}
+
 StartedGather StartGather(Client& client, const GatherOptions& options, bool copies_payloads) {
   const auto events = std::make_shared<Operation>();
   const auto outcome = std::make_shared<Operation>();
@@ -177,7 +189,7 @@ py::object ConvertShardReply(const ShardReply& shard_reply) {
 py::object ConvertGatherUpdate(const GatherUpdate& update) {
   return py::make_tuple(GetName(update.status), update.at_risk, GetName(update.miss_reason),
                         ConvertToSeconds(update.deadline.time_since_epoch()), update.reply_count,
-                        update.absent_shards);
+                        update.absent_shards, update.version);
 }
 
 void DefineGatherTypes(py::module_& module) {
@@ -188,6 +200,7 @@ void DefineGatherTypes(py::module_& module) {
       .def("take_request", &RequestQueue::TakeRequest)
       .def("finish_handler", &RequestQueue::FinishHandler)
       .def("drain", &StartDrain)
+      .def("get_version", &RequestQueue::GetVersion)
       .def("is_closed", &RequestQueue::IsClosed);
   // The caller keeps `parent` alive until it has started the gather.
   py::class_<GatherOptions>(module, "GatherOptions").def(py::init(&BuildGatherOptions));

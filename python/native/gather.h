@@ -19,6 +19,7 @@ StartedGather StartGather(Client& client, const GatherOptions& options, bool cop
 py::object ConvertShardReply(const ShardReply& shard_reply);
 py::object ConvertGatherUpdate(const GatherUpdate& update);
 
+std::vector<uint64_t> ConvertShardIds(py::handle shard_ids);
 void DefineGatherTypes(py::module_& module);
 
 }  // namespace coflow::python

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <utility>
 
+#include "base/gather_requests.h"
 #include "base/spec.h"
 #include "borrowed_buffer.h"
 #include "client/admin_client.h"
@@ -186,15 +187,29 @@ class Connection {
 
   [[nodiscard]] std::pair<std::shared_ptr<RequestQueue>, OperationRef> Serve(
       std::string service, std::vector<uint32_t> allowed_uids, bool allow_all_users,
-      uint32_t thread_count, uint32_t concurrency) const {
+      uint32_t thread_count, uint32_t concurrency, py::handle shard_ids, std::string version,
+      uint32_t weight) const {
+    ServeOptions options{std::move(allowed_uids),    allow_all_users,    thread_count, concurrency,
+                         ConvertShardIds(shard_ids), std::move(version), weight};
+    // Python starts the threads without waiting for the result.
+    if (auto valid = Validate(ServeRequest{service, options}); !valid) RaiseError(valid.error());
     std::shared_ptr<RequestQueue> queue;
     OperationRef registered = StartRequest([&](Client& client, const OperationRef& operation) {
-      queue = std::make_shared<RequestQueue>(
-          client, std::move(service),
-          ServeOptions{std::move(allowed_uids), allow_all_users, thread_count, concurrency},
-          MakeCallback<>(operation));
+      queue = std::make_shared<RequestQueue>(client, std::move(service), std::move(options),
+                                             MakeCallback<>(operation));
     });
     return {std::move(queue), std::move(registered)};
+  }
+
+  [[nodiscard]] OperationRef UpdateService(const std::string& service, py::handle shard_ids,
+                                           std::optional<std::string> version,
+                                           std::optional<uint32_t> weight,
+                                           std::optional<std::string> current_version) const {
+    ServiceUpdate update{std::nullopt, std::move(version), weight, std::move(current_version)};
+    if (!shard_ids.is_none()) update.shard_ids = ConvertShardIds(shard_ids);
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      client.UpdateServiceAsync(service, std::move(update), MakeCallback<>(operation));
+    });
   }
 
  private:
@@ -390,6 +405,7 @@ void DefineConnection(py::module_& module) {
       .def("check_storage", &Connection::CheckStorage)
       .def("gather", &Connection::Gather)
       .def("serve", &Connection::Serve)
+      .def("update_service", &Connection::UpdateService)
       .def("create_spec", &Connection::CreateSpec)
       .def("open", &Connection::Open)
       .def("open_and_watch", &Connection::OpenAndWatch)
@@ -410,6 +426,8 @@ void DefineConnection(py::module_& module) {
 PYBIND11_MODULE(_native, module) {
   coflow::SetHeapMargin(2 << 20);  // An arena of Python has 1 MiB.
   module.attr("VERSION") = COFLOW_VERSION;
+  module.attr("ANY_VERSION") = coflow::kAnyVersion;
+  module.attr("DEFAULT_VERSION_WEIGHT") = coflow::kDefaultVersionWeight;
   module.attr("MAX_FLOW_COUNT") = coflow::kMaxFlowCount;
   module.attr("DEFAULT_DRAIN_TIMEOUT") =
       coflow::python::ConvertToSeconds(coflow::kDefaultDrainTimeout);

@@ -35,6 +35,8 @@ void RequestQueue::Retire(Time deadline) { runner_->Retire(deadline); }
 
 void RequestQueue::WaitUntilDrained(Time deadline) { runner_->WaitUntilDrained(deadline); }
 
+std::string RequestQueue::GetVersion() const { return runner_->GetVersion(); }
+
 bool RequestQueue::IsClosed() const { return runner_->IsStopped(); }
 
 }  // namespace coflow::python

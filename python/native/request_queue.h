@@ -30,6 +30,7 @@ class RequestQueue {
   // Blocks until the stop has ended.
   void WaitUntilDrained(Time deadline);
   [[nodiscard]] bool IsClosed() const;
+  [[nodiscard]] std::string GetVersion() const;
 
  private:
   struct Signal {

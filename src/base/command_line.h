@@ -23,14 +23,14 @@ std::string NormalizeDecimalInteger(std::string& text) {
   return {};
 }
 
-// An option is an integer if its type name is INT, UINT, N, UID or ID,ID.
+// An option is an integer if its type name is INT, UINT, N or UID.
 inline void RequireDecimalIntegers(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     const std::string description = option->get_type_name();
     const std::string type = description.substr(0, description.find(':'));
     if (type == "INT") {
       option->transform(CLI::Validator(NormalizeDecimalInteger<int64_t>, ""));
-    } else if (type == "UINT" || type == "N" || type == "UID" || type == "ID,ID") {
+    } else if (type == "UINT" || type == "N" || type == "UID") {
       option->transform(CLI::Validator(NormalizeDecimalInteger<uint64_t>, ""));
     }
   }

@@ -85,7 +85,7 @@ Result<Buffer> CopyBoundedBytes(std::string_view name, coflow_bytes bytes, size_
 Result<> AddExtras(const coflow_gather_extras& extras, GatherOptions& options) {
   options.expected_handler_time = Duration(extras.expected_handler_time_ns);
   options.required_reply_count = extras.required_reply_count;
-  if (extras.shard_ids != nullptr) {
+  if (extras.shard_ids != nullptr && !options.shards.empty()) {
     options.shard_ids.assign(extras.shard_ids, extras.shard_ids + options.shards.size());
   }
   const auto pairs =
@@ -100,8 +100,33 @@ Result<> AddExtras(const coflow_gather_extras& extras, GatherOptions& options) {
   return {};
 }
 
+Result<> AddSelection(const coflow_shard_selection& selection, GatherOptions& options) {
+  const auto ids =
+      ViewArray("shard_ids", selection.shard_ids, selection.shard_id_count, kMaxShardCount);
+  const auto hosts = ViewArray("preferred_hosts", selection.preferred_hosts,
+                               selection.preferred_host_count, kMaxShardCount);
+  if (!ids || !hosts) return tl::unexpected(ids ? hosts.error() : ids.error());
+  options.shard_ids.assign(ids->begin(), ids->end());
+  options.preferred_hosts.assign(hosts->begin(), hosts->end());
+  if (selection.version != nullptr) options.version = selection.version;
+  return {};
+}
+
+Result<ServiceUpdate> ConvertServedShards(const coflow_served_shards& shards) {
+  return ViewArray("shard_ids", shards.shard_ids, shards.shard_id_count, kMaxShardCount)
+      .map([&](std::span<const uint64_t> ids) {
+        ServiceUpdate update;
+        if (shards.shard_ids != nullptr) update.shard_ids.emplace(ids.begin(), ids.end());
+        if (shards.version != nullptr) update.version = shards.version;
+        if (shards.weight != nullptr) update.weight = *shards.weight;
+        return update;
+      });
+}
+
+// `extras` and `selection` may be null.
 Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source,
-                                           const coflow_gather_extras* extras) {
+                                           const coflow_gather_extras* extras,
+                                           const coflow_shard_selection* selection) {
   if (source.service == nullptr)
     return MakeError(ErrorCode::kInvalidArgument, "service must not be NULL");
   const auto shards = ViewArray("shards", source.shards, source.shard_count, kMaxShardCount);
@@ -117,13 +142,18 @@ Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source,
   if (source.parent != nullptr)
     options.parent = &static_cast<const OwnedRequest*>(source.parent)->source;
   if (source.service_owner_uid != nullptr) options.service_owner_uid = *source.service_owner_uid;
-  for (size_t index = 0; index < shards->size(); ++index) {
-    const coflow_shard& shard = (*shards)[index];
+  for (const coflow_shard& shard : *shards) {
     const auto replicas =
         ViewArray("replicas", shard.replicas, shard.replica_count, kMaxReplicaCount);
     if (!replicas) return tl::unexpected(replicas.error());
     options.shards.emplace_back(replicas->begin(), replicas->end());
-    if (source.shard_requests == nullptr) continue;
+  }
+  if (selection != nullptr) {
+    if (auto added = AddSelection(*selection, options); !added)
+      return tl::unexpected(added.error());
+  }
+  const size_t shard_count = shards->empty() ? options.shard_ids.size() : shards->size();
+  for (size_t index = 0; source.shard_requests != nullptr && index < shard_count; ++index) {
     request =
         CopyBoundedBytes("each of shard_requests", source.shard_requests[index], kMaxRequestBytes);
     if (!request) return tl::unexpected(request.error());
@@ -155,7 +185,7 @@ coflow_gather_update ViewGatherUpdate(const GatherUpdate& update) {
 
 Result<> RunGather(Client& client, const GatherOptions& options, coflow_gather_result** result) {
   auto owned = std::make_unique<OwnedGatherResult>();
-  owned->replies.reserve(options.shards.size());
+  owned->replies.reserve(std::max(options.shards.size(), options.shard_ids.size()));
   return client.Gather(options, [&](Reply reply) { owned->replies.push_back(std::move(reply)); })
       .map([&](GatherUpdate update) {
         owned->source = std::move(update);
@@ -165,6 +195,36 @@ Result<> RunGather(Client& client, const GatherOptions& options, coflow_gather_r
         owned->shard_result_count = owned->reply_views.size();
         *result = owned.release();
       });
+}
+
+// `on_update` gets the last three arguments of a coflow_versioned_update_callback.
+template <typename UpdateCallback>
+void StartGather(Client& client, const GatherOptions& options,
+                 coflow_shard_result_callback on_result, void* context, UpdateCallback on_update,
+                 coflow_gather_handle** handle) {
+  const auto report_result = [=](const Reply& reply) {
+    const coflow_shard_result view = ViewReply(reply);
+    on_result(context, &view);
+  };
+  const auto report_update = [=](const Result<GatherUpdate>& update) {
+    if (!update)
+      return on_update(ReportError(update.error().code, update.error().message), nullptr, "");
+    const coflow_gather_update view = ViewGatherUpdate(*update);
+    on_update(COFLOW_OK, &view, update->version.c_str());
+  };
+  auto owned = std::make_unique<coflow_gather_handle>();
+  const auto state = owned->state;
+  // The last callback may free the memory of `*handle`, so it is set before the gather starts.
+  coflow_gather_handle* const previous_handle =
+      handle != nullptr ? std::exchange(*handle, owned.release()) : nullptr;
+  absl::Cleanup restorer = [&] {
+    if (handle != nullptr) delete std::exchange(*handle, previous_handle);
+  };
+  GatherHandle gather = client.GatherAsync(options, report_result, report_update);
+  std::move(restorer).Cancel();
+  const std::lock_guard lock(state->mutex);
+  state->gather = std::move(gather);
+  if (state->is_cancelled) state->gather.Cancel();
 }
 
 }  // namespace
@@ -190,25 +250,48 @@ coflow_error coflow_serve_with_concurrency(coflow_client* client, const char* se
                                            coflow_handler handler, void* context,
                                            const coflow_serve_options* options,
                                            uint32_t concurrency) {
+  const coflow_served_shards no_shards{};
+  return coflow_serve_shards(client, service, handler, context, options, concurrency, &no_shards);
+}
+
+coflow_error coflow_serve_shards(coflow_client* client, const char* service, coflow_handler handler,
+                                 void* context, const coflow_serve_options* options,
+                                 uint32_t concurrency, const coflow_served_shards* shards) {
   const coflow_serve_options source = options != nullptr ? *options : coflow_serve_options{};
-  const auto serve = [&](std::span<const uint32_t> uids) {
-    return client->client->Serve(service,
-                                 [=](coflow::Request request) {
-                                   handler(context, new coflow::OwnedRequest(std::move(request)));
-                                 },
-                                 {.allowed_uids = {uids.begin(), uids.end()},
-                                  .allow_all_users = source.allow_all_users != 0,
-                                  .thread_count = std::max<uint32_t>(source.thread_count, 1),
-                                  .concurrency = concurrency});
+  const auto serve = [&]() -> Result<> {
+    const auto uids = coflow::ViewArray("allowed_uids", source.allowed_uids,
+                                        source.allowed_uid_count, coflow::kMaxAllowedUidCount);
+    const auto served = coflow::ConvertServedShards(*shards);
+    if (!uids || !served) return tl::unexpected(uids ? served.error() : uids.error());
+    return client->client->Serve(
+        service,
+        [=](coflow::Request request) {
+          handler(context, new coflow::OwnedRequest(std::move(request)));
+        },
+        {.allowed_uids = {uids->begin(), uids->end()},
+         .allow_all_users = source.allow_all_users != 0,
+         .thread_count = std::max<uint32_t>(source.thread_count, 1),
+         .concurrency = concurrency,
+         .shard_ids = served->shard_ids.value_or(std::vector<uint64_t>()),
+         .version = served->version.value_or(""),
+         .weight = served->weight.value_or(coflow::kDefaultVersionWeight)});
   };
   return RunCall({{"client", client},
                   {"service", service},
-                  {"handler", reinterpret_cast<const void*>(handler)}},
-                 [&] {
-                   return coflow::ViewArray("allowed_uids", source.allowed_uids,
-                                            source.allowed_uid_count, coflow::kMaxAllowedUidCount)
-                       .and_then(serve);
-                 });
+                  {"handler", reinterpret_cast<const void*>(handler)},
+                  {"shards", shards}},
+                 serve);
+}
+
+coflow_error coflow_update_service(coflow_client* client, const char* service,
+                                   const char* current_version,
+                                   const coflow_served_shards* shards) {
+  return RunCall({{"client", client}, {"service", service}, {"shards", shards}}, [&] {
+    return coflow::ConvertServedShards(*shards).and_then([&](coflow::ServiceUpdate update) {
+      if (current_version != nullptr) update.current_version = current_version;
+      return client->client->UpdateService(service, std::move(update));
+    });
+  });
 }
 
 coflow_error coflow_stop_serving(coflow_client* client, const char* service) {
@@ -217,13 +300,27 @@ coflow_error coflow_stop_serving(coflow_client* client, const char* service) {
 
 coflow_error coflow_stop_serving_with_timeout(coflow_client* client, const char* service,
                                               int64_t timeout_ns) {
+  return coflow_stop_serving_version(client, service, nullptr, timeout_ns);
+}
+
+coflow_error coflow_stop_serving_version(coflow_client* client, const char* service,
+                                         const char* version, int64_t timeout_ns) {
   return RunCall({{"client", client}, {"service", service}}, [&]() -> Result<> {
     if (timeout_ns < 0) {
       return coflow::MakeError(coflow::ErrorCode::kInvalidArgument,
                                "timeout_ns must not be negative, got {}", timeout_ns);
     }
-    client->client->StopServing(service, coflow::Duration(timeout_ns));
+    const coflow::Duration timeout(timeout_ns);
+    version == nullptr ? client->client->StopServing(service, timeout)
+                       : client->client->StopServingVersion(service, version, timeout);
     return {};
+  });
+}
+
+coflow_error coflow_get_request_version(const coflow_request* request, const char** version) {
+  return RunCall({{"request", request}, {"version", version}}, [&] {
+    *version = static_cast<const coflow::OwnedRequest*>(request)->source.GetVersion().c_str();
+    return Result<>();
   });
 }
 
@@ -291,11 +388,28 @@ coflow_error coflow_gather(coflow_client* client, const coflow_gather_options* o
 coflow_error coflow_gather_with_extras(coflow_client* client, const coflow_gather_options* options,
                                        const coflow_gather_extras* extras,
                                        coflow_gather_result** result) {
-  return RunCall({{"client", client}, {"options", options}, {"result", result}}, [&] {
-    return coflow::ConvertGatherOptions(*options, extras)
-        .and_then([&](const coflow::GatherOptions& converted) {
-          return coflow::RunGather(*client->client, converted, result);
-        });
+  const coflow_shard_selection no_selection{};
+  return coflow_gather_shards(client, options, extras, &no_selection, result);
+}
+
+coflow_error coflow_gather_shards(coflow_client* client, const coflow_gather_options* options,
+                                  const coflow_gather_extras* extras,
+                                  const coflow_shard_selection* selection,
+                                  coflow_gather_result** result) {
+  return RunCall(
+      {{"client", client}, {"options", options}, {"selection", selection}, {"result", result}},
+      [&] {
+        return coflow::ConvertGatherOptions(*options, extras, selection)
+            .and_then([&](const coflow::GatherOptions& converted) {
+              return coflow::RunGather(*client->client, converted, result);
+            });
+      });
+}
+
+coflow_error coflow_get_result_version(const coflow_gather_result* result, const char** version) {
+  return RunCall({{"result", result}, {"version", version}}, [&] {
+    *version = static_cast<const coflow::OwnedGatherResult*>(result)->source.version.c_str();
+    return Result<>();
   });
 }
 
@@ -317,39 +431,39 @@ coflow_error coflow_start_gather_with_extras(coflow_client* client,
                                              coflow_shard_result_callback on_result,
                                              coflow_gather_update_callback on_update, void* context,
                                              coflow_gather_handle** handle) {
-  const auto report_result = [=](const coflow::Reply& reply) {
-    const coflow_shard_result view = coflow::ViewReply(reply);
-    on_result(context, &view);
-  };
-  const auto report_update = [=](const Result<coflow::GatherUpdate>& update) {
-    if (!update) {
-      return on_update(context, coflow::ReportError(update.error().code, update.error().message),
-                       nullptr);
-    }
-    const coflow_gather_update view = coflow::ViewGatherUpdate(*update);
-    on_update(context, COFLOW_OK, &view);
-  };
-  const auto start = [&](const coflow::GatherOptions& converted) {
-    auto owned = std::make_unique<coflow_gather_handle>();
-    const auto state = owned->state;
-    // The last callback may free the memory of `*handle`, so it is set before the gather starts.
-    coflow_gather_handle* const previous_handle =
-        handle != nullptr ? std::exchange(*handle, owned.release()) : nullptr;
-    absl::Cleanup restorer = [&] {
-      if (handle != nullptr) delete std::exchange(*handle, previous_handle);
-    };
-    coflow::GatherHandle gather =
-        client->client->GatherAsync(converted, report_result, report_update);
-    std::move(restorer).Cancel();
-    const std::lock_guard lock(state->mutex);
-    state->gather = std::move(gather);
-    if (state->is_cancelled) state->gather.Cancel();
-  };
+  const auto report_update = [=](coflow_error error, const coflow_gather_update* update,
+                                 const char* /*version*/) { on_update(context, error, update); };
   return RunCall({{"client", client},
                   {"options", options},
                   {"on_result", reinterpret_cast<const void*>(on_result)},
                   {"on_update", reinterpret_cast<const void*>(on_update)}},
-                 [&] { return coflow::ConvertGatherOptions(*options, extras).map(start); });
+                 [&] {
+                   return coflow::ConvertGatherOptions(*options, extras, nullptr)
+                       .map([&](const coflow::GatherOptions& converted) {
+                         coflow::StartGather(*client->client, converted, on_result, context,
+                                             report_update, handle);
+                       });
+                 });
+}
+
+coflow_error coflow_start_gather_shards(coflow_client* client, const coflow_gather_options* options,
+                                        const coflow_gather_extras* extras,
+                                        const coflow_shard_selection* selection,
+                                        coflow_shard_result_callback on_result,
+                                        coflow_versioned_update_callback on_update, void* context,
+                                        coflow_gather_handle** handle) {
+  return RunCall({{"client", client},
+                  {"options", options},
+                  {"selection", selection},
+                  {"on_result", reinterpret_cast<const void*>(on_result)},
+                  {"on_update", reinterpret_cast<const void*>(on_update)}},
+                 [&] {
+                   return coflow::ConvertGatherOptions(*options, extras, selection)
+                       .map([&](const coflow::GatherOptions& converted) {
+                         coflow::StartGather(*client->client, converted, on_result, context,
+                                             std::bind_front(on_update, context), handle);
+                       });
+                 });
 }
 
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle) {

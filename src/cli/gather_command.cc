@@ -10,6 +10,7 @@
 #include "cli/file_io.h"
 #include "cli/open_options.h"
 #include "cli/quantity.h"
+#include "client/service_update_reader.h"
 
 namespace coflow {
 namespace {
@@ -43,8 +44,17 @@ class GatherCommand final : public Command {
  public:
   void AddOptions(CLI::App& app) override {
     app.add_option("SERVICE", options_.service, "The name that the shards serve")->required();
-    AddArgumentList(app, "SHARD", shards_, "Each shard: a host, or its replicas as HOST,HOST")
-        ->required();
+    AddArgumentList(app, "SHARD", shards_,
+                    "For a gather by host, each shard: a host, or its replicas as HOST,HOST");
+    app.add_option("--shard-ids", shard_id_texts_,
+                   "The shards to ask, such as 0-3,7. With SHARDs, an id for each")
+        ->type_name("IDS")
+        ->allow_extra_args(false);
+    app.add_option_function<std::string>(
+        "--version", [this](const std::string& text) { options_.version = text; },
+        "Ask only this version (default: chosen by weight)");
+    app.add_option("--prefer", preferred_hosts_, "Ask healthy replicas on these hosts first")
+        ->type_name("HOST,HOST");
     CLI::Option* text = app.add_option("-r,--request", request_texts_,
                                        "The request. Give it once, or once for each shard")
                             ->allow_extra_args(false);
@@ -63,12 +73,8 @@ class GatherCommand final : public Command {
     app.add_option("-m,--metadata", metadata_texts_, "A pair for the handlers. Repeatable")
         ->type_name("KEY=VALUE")
         ->allow_extra_args(false);
-    app.add_option("--shard-ids", options_.shard_ids, "An id for each shard, for its handler")
-        ->type_name("ID,ID")
-        ->delimiter(',')
-        ->allow_extra_args(false);
     app.add_option("-o,--output", output_directory_,
-                   "Write each reply to DIRECTORY/shard-INDEX; with -, write its bytes to stdout")
+                   "Write each reply to DIRECTORY/shard-N; with -, write its bytes to stdout")
         ->type_name("DIRECTORY");
     app.add_flag("--overwrite", overwrite_, "Replace existing files");
     app.add_option("--owner", options_.service_owner_uid,
@@ -88,6 +94,9 @@ class GatherCommand final : public Command {
       return MakeError(ErrorCode::kInvalidArgument,
                        "--output must be a directory with --json, got -");
     }
+    if (shards_.empty() && shard_id_texts_.empty())
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--shard-ids or SHARD is required (see --help)");
     GatherEventQueue events;  // Outlives the client, whose destructor can run a callback.
     const auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
@@ -124,15 +133,37 @@ class GatherCommand final : public Command {
     return !output_directory_.empty() && output_directory_ != "-";
   }
 
-  Result<> ResolveOptions(const HostNames& hosts) {
-    for (const std::string& shard : shards_) {
-      std::vector<HostId>& replicas = options_.shards.emplace_back();
-      for (const absl::string_view name : absl::StrSplit(shard, ',', absl::SkipEmpty())) {
-        const Result<HostId> host = hosts.Resolve({name.data(), name.size()});
-        if (!host) return tl::unexpected(host.error());
-        replicas.push_back(*host);
-      }
+  static Result<> AppendHosts(const HostNames& hosts, const std::string& names,
+                              std::vector<HostId>& ids) {
+    for (const absl::string_view name : absl::StrSplit(names, ',', absl::SkipEmpty())) {
+      const Result<HostId> host = hosts.Resolve({name.data(), name.size()});
+      if (!host) return tl::unexpected(host.error());
+      ids.push_back(*host);
     }
+    return {};
+  }
+
+  // The id in a gather by id, and otherwise the index.
+  [[nodiscard]] uint64_t GetShardNumber(uint32_t index) const {
+    return shards_.empty() ? options_.shard_ids[index] : index;
+  }
+
+  Result<> ResolveShards(const HostNames& hosts) {
+    for (const std::string& shard : shards_) {
+      if (auto added = AppendHosts(hosts, shard, options_.shards.emplace_back()); !added)
+        return added;
+    }
+    for (const std::string& text : shard_id_texts_) {
+      const Result<std::vector<uint64_t>> ids = ParseShardIds(text);
+      if (!ids) return tl::unexpected(ids.error());
+      if (ids->empty()) return MakeError(ErrorCode::kInvalidArgument, "--shard-ids is empty");
+      options_.shard_ids.insert(options_.shard_ids.end(), ids->begin(), ids->end());
+    }
+    return AppendHosts(hosts, preferred_hosts_, options_.preferred_hosts);
+  }
+
+  Result<> ResolveOptions(const HostNames& hosts) {
+    if (auto resolved = ResolveShards(hosts); !resolved) return resolved;
     for (const std::string& text : metadata_texts_) {
       const size_t separator = text.find('=');
       if (separator == std::string::npos) {
@@ -158,7 +189,9 @@ class GatherCommand final : public Command {
   Result<> PrintReply(const Reply& reply, const std::string& host, const Output& output) {
     const std::string_view payload = reply.payload.GetText();
     nlohmann::ordered_json json{{"shard_index", reply.shard_index}, {"host", host}};
-    std::string text = fmt::format("shard {} ({}): ", reply.shard_index, host);
+    if (!options_.shard_ids.empty()) json["shard_id"] = options_.shard_ids[reply.shard_index];
+    const uint64_t number = GetShardNumber(reply.shard_index);
+    std::string text = fmt::format("shard {} ({}): ", number, host);
     if (const auto& error = reply.error) {
       json["error"] = {{"code", GetName(error->code)}, {"message", error->message}};
       output.PrintNotice(fmt::format("{}{}: {:?}", text, GetName(error->code), error->message));
@@ -172,7 +205,7 @@ class GatherCommand final : public Command {
       return {};
     }
     if (WritesFiles()) {
-      const std::string path = fmt::format("{}/shard-{}", output_directory_, reply.shard_index);
+      const std::string path = fmt::format("{}/shard-{}", output_directory_, number);
       if (auto written = WriteOutputFile(path, reply.payload, overwrite_); !written) return written;
       json["path"] = path;
       text += fmt::format("{} in {}", FormatSize(payload.size()), path);
@@ -190,14 +223,20 @@ class GatherCommand final : public Command {
     std::string text =
         fmt::format("gather {}: {}; {} of {} replied", options_.id,
                     DescribeStatus({.status = update.status, .miss_reason = update.miss_reason}),
-                    update.reply_count, DescribeCount(shards_.size(), "shard"));
-    if (!absent.empty()) text += "; absent: " + DescribeIds({absent.begin(), absent.end()});
+                    update.reply_count,
+                    DescribeCount(std::max(shards_.size(), options_.shard_ids.size()), "shard"));
+    if (!update.version.empty()) text += fmt::format(" with version {:?}", update.version);
+    std::vector<uint64_t> absent_numbers(absent.size());
+    std::ranges::transform(absent, absent_numbers.begin(),
+                           [this](uint32_t index) { return GetShardNumber(index); });
+    if (!absent.empty()) text += "; absent: " + DescribeIds(absent_numbers);
     output.PrintNotice(text);
     output.PrintResult({{"id", options_.id},
                         {"status", GetName(update.status)},
                         {"miss_reason", GetName(update.miss_reason)},
                         {"reply_count", update.reply_count},
-                        {"absent_shards", absent}},
+                        {"absent_shards", absent},
+                        {"version", update.version}},
                        "");
     const bool has_enough =
         update.status == Status::kComplete || update.miss_reason == MissReason::kEnoughReplies;
@@ -206,6 +245,8 @@ class GatherCommand final : public Command {
 
   GatherOptions options_{.timeout = std::chrono::seconds(1)};
   std::vector<std::string> shards_;
+  std::vector<std::string> shard_id_texts_;
+  std::string preferred_hosts_;
   std::vector<std::string> request_texts_;
   std::vector<std::string> request_paths_;
   std::vector<std::string> metadata_texts_;

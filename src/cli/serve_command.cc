@@ -2,9 +2,11 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -17,6 +19,7 @@
 #include "cli/file_io.h"
 #include "cli/process_tree.h"
 #include "cli/quantity.h"
+#include "client/service_update_reader.h"
 #include "ipc/descriptor.h"
 
 namespace coflow {
@@ -96,6 +99,7 @@ std::vector<std::string> BuildEnvironment(const Request& request) {
   std::vector<std::string> variables{
       fmt::format("COFLOW_REQUEST_SHARD_INDEX={}", request.GetShardIndex()),
       fmt::format("COFLOW_REQUEST_SHARD_ID={}", request.GetShardId()),
+      fmt::format("COFLOW_REQUEST_VERSION={}", request.GetVersion()),
       fmt::format("COFLOW_REQUEST_CALLER_UID={}", request.GetCallerUid())};
   absl::flat_hash_set<std::string> names;
   for (const auto& [key, value] : request.GetMetadata()) {
@@ -148,6 +152,18 @@ class ServeCommand final : public Command {
         app.add_option("-f,--reply-file", reply_path_, "Reply with this file's bytes; - is stdin")
             ->type_name("PATH")
             ->excludes(program);
+    CLI::Option* shard_ids =
+        app.add_option("--shard-ids", shard_id_text_, "The shards to serve, such as 0-3,7")
+            ->type_name("IDS");
+    app.add_option("--version", options_.version, "Their version; * serves every version");
+    app.add_option("--weight", options_.weight, "Gathers choose a version by this weight")
+        ->type_name("N")
+        ->capture_default_str()
+        ->needs(shard_ids);
+    app.add_option("--updates", updates_path_,
+                   "Apply each line of this file or named pipe, such as\n"
+                   "\"shard_ids=4-7 version=v2 weight=5\"; - is stdin")
+        ->type_name("PATH");
     app.add_option("--threads", options_.thread_count, "How many requests are handled at once")
         ->type_name("N")
         ->capture_default_str();
@@ -167,6 +183,11 @@ class ServeCommand final : public Command {
   }
 
   Result<ExitCode> Run(const Output& output) override {
+    const Result<> prepared = ParseShardIds(shard_id_text_).and_then([this](auto ids) {
+      options_.shard_ids = std::move(ids);
+      return updates_path_.empty() ? Result<>() : updates_.Open(updates_path_);
+    });
+    if (!prepared) return tl::unexpected(prepared.error());
     std::optional<Buffer> fixed_reply;
     if (reply_option_->count() > 0) {
       Result<std::string> bytes = ReadInputFile(reply_path_, kMaxReplyBytes);
@@ -182,11 +203,13 @@ class ServeCommand final : public Command {
 
     // An ignored SIGCHLD is inherited, and makes the kernel discard the programs' exit statuses.
     std::signal(SIGCHLD, SIG_DFL);
-    // The client's threads inherit the mask, so that only sigwait takes these signals.
+    // The client's threads inherit the mask, so that only this thread takes these signals.
     sigset_t stop_signals;
     sigemptyset(&stop_signals);
     for (const int number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, number);
     pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+    const ipc::Descriptor signals(signalfd(-1, &stop_signals, SFD_CLOEXEC));
+    if (!signals.IsOpen()) return ipc::MakeSystemError(errno, "cannot create a signalfd");
     if (!command_.empty()) killer = std::make_unique<ProcessTreeKiller>();
     const auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
@@ -194,9 +217,10 @@ class ServeCommand final : public Command {
       const std::string host = connection->hosts.GetName(connection->client->GetHostId());
       output.PrintResult({{"service", service_}, {"host", host}},
                          fmt::format("serving {:?} on {}", service_, host));
+      Client& client = *connection->client;
+      ApplyUpdatesUntilSignal(client, signals.Get(), output);
       int signal_number = 0;
       sigwait(&stop_signals, &signal_number);
-      Client& client = *connection->client;
       const auto stopped =
           std::async(std::launch::async, [&] { client.StopServing(service_, drain_timeout_); });
       const timespec no_wait{};
@@ -209,7 +233,28 @@ class ServeCommand final : public Command {
   }
 
  private:
+  // An update that fails changes nothing, and the service keeps running.
+  void ApplyUpdatesUntilSignal(Client& client, int signal_descriptor, const Output& output) {
+    while (true) {
+      std::array events{pollfd{signal_descriptor, POLLIN},
+                        pollfd{updates_.GetDescriptor(), POLLIN}};
+      poll(events.data(), events.size(), -1);
+      if (events[0].revents != 0) return;
+      if (events[1].revents == 0) continue;
+      for (const Result<ServiceUpdate>& update : updates_.ReadUpdates()) {
+        const Result<> updated = update.and_then(
+            [&](const ServiceUpdate& value) { return client.UpdateService(service_, value); });
+        updated ? output.PrintResult({{"service", service_}, {"updated", true}},
+                                     fmt::format("updated {:?}", service_))
+                : output.PrintError(updated.error());
+      }
+    }
+  }
+
   std::string service_;
+  std::string shard_id_text_;
+  std::string updates_path_;
+  ServiceUpdateReader updates_;
   std::vector<std::string> command_;
   std::string reply_path_;
   CLI::Option* reply_option_ = nullptr;
@@ -219,7 +264,7 @@ class ServeCommand final : public Command {
 };
 
 const CommandRegistrar<ServeCommand> kServe("serve", CommandGroup::kTransfer,
-                                            "Answer the requests of gathers, as one shard");
+                                            "Answer the requests of gathers for some shards");
 
 }  // namespace
 }  // namespace coflow

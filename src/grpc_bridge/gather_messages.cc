@@ -36,23 +36,38 @@ Result<Duration> ComputeGatherTimeout(uint64_t timeout_us, const grpc::ServerCon
   });
 }
 
+Result<> AppendHosts(std::string_view field, const google::protobuf::RepeatedField<uint32_t>& ids,
+                     std::vector<HostId>& hosts) {
+  for (const uint32_t id : ids) {
+    if (id >= kUnknownHost)
+      return MakeError(ErrorCode::kInvalidArgument, "{} must be below {}, got {}", field,
+                       kUnknownHost, id);
+    hosts.push_back(id);
+  }
+  return {};
+}
+
 Result<> AddShards(v1::GatherRequest& request, GatherOptions& options) {
   const bool has_shard_requests = std::ranges::any_of(
       request.shards(), [](const v1::Shard& shard) { return !shard.request().empty(); });
   const bool has_shard_ids = std::ranges::any_of(request.shards(), &v1::Shard::has_id);
+  const bool is_by_id = std::ranges::all_of(request.shards(), [](const v1::Shard& shard) {
+    return shard.has_id() && shard.replicas().empty();
+  });
   for (v1::Shard& shard : *request.mutable_shards()) {
     const size_t index = options.shards.size();
-    for (const uint32_t host : shard.replicas()) {
-      if (host < kUnknownHost) continue;
-      return MakeError(ErrorCode::kInvalidArgument, "shards[{}].replicas must be below {}, got {}",
-                       index, kUnknownHost, host);
+    if (!is_by_id) {
+      if (auto added = AppendHosts("replicas", shard.replicas(), options.shards.emplace_back());
+          !added) {
+        return MakeError(added.error().code, "shards[{}].{}", index, added.error().message);
+      }
     }
-    options.shards.emplace_back(shard.replicas().begin(), shard.replicas().end());
     if (has_shard_requests)
       options.shard_requests.emplace_back(std::move(*shard.mutable_request()));
     if (has_shard_ids) options.shard_ids.push_back(shard.has_id() ? shard.id() : index);
   }
-  return {};
+  if (request.has_version()) options.version = request.version();
+  return AppendHosts("preferred_hosts", request.preferred_hosts(), options.preferred_hosts);
 }
 
 // A parser rejects a whole message if one of its strings is not UTF-8.
@@ -122,6 +137,7 @@ v1::GatherUpdate BuildUpdateMessage(const GatherUpdate& update) {
   message.set_at_risk(update.at_risk);
   message.set_miss_reason(static_cast<v1::GatherUpdate::MissReason>(update.miss_reason));
   message.set_reply_count(update.reply_count);
+  message.set_version(update.version);
   message.mutable_absent_shards()->Add(update.absent_shards.begin(), update.absent_shards.end());
   return message;
 }

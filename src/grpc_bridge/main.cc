@@ -6,6 +6,7 @@
 
 #include "base/command_line.h"
 #include "base/descriptor_limit.h"
+#include "client/service_update_reader.h"
 #include "daemon/heap.h"
 #include "grpc_bridge/aggregator_bridge.h"
 #include "grpc_bridge/shard_bridge.h"
@@ -21,6 +22,8 @@ constexpr int kBackendCheckIntervalMs = 50;
 
 struct BridgeOptions {
   ShardBridgeOptions shard;
+  std::string shard_id_text;
+  std::filesystem::path updates_path;
   std::filesystem::path listen_path;
   std::filesystem::path socket_path;
   EmbeddedOptions node;
@@ -42,6 +45,14 @@ void AddBridgeFlags(CLI::App& app, BridgeOptions& options) {
   service->needs(backend, concurrency);
   for (CLI::Option* option :
        {backend, concurrency,
+        app.add_option("--shard-ids", options.shard_id_text, "The server's shards, such as 0-3,7")
+            ->type_name("IDS"),
+        app.add_option("--service-version", shard.serve.version, "Their version; * serves all"),
+        app.add_option("--weight", shard.serve.weight, "Gathers choose a version by this weight"),
+        app.add_option("--updates", options.updates_path,
+                       "Apply each line of this file or named pipe, such as\n"
+                       "\"shard_ids=4-7 version=v2 weight=5\"; - is stdin")
+            ->type_name("PATH"),
         app.add_option("--method", shard.methods, "Allow only these methods")
             ->type_name("/SERVICE/METHOD"),
         app.add_flag("--no-cancel", shard.ignores_cancellation,
@@ -69,17 +80,28 @@ void AddBridgeFlags(CLI::App& app, BridgeOptions& options) {
   app.footer("SIGTERM and SIGINT stop the bridge once its running calls are answered.");
 }
 
+// An update that fails changes nothing.
+void ApplyServiceUpdates(ServiceUpdateReader& updates, ShardBridge& shard) {
+  for (const Result<ServiceUpdate>& update : updates.ReadUpdates()) {
+    const Result<> applied = update.and_then(
+        [&](const ServiceUpdate& value) { return shard.ApplyServiceUpdate(value); });
+    applied ? LogEvent(spdlog::level::info, "updated", "the registration has changed")
+            : LogEvent(spdlog::level::err, "update_failed", applied.error().message);
+  }
+}
+
 // Returns at a stop signal, or if the service cannot be registered. `shard` may be null.
-Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard) {
-  pollfd signal_event{.fd = signal_descriptor, .events = POLLIN};
-  while (signal_event.revents == 0) {
+Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard, ServiceUpdateReader& updates) {
+  while (true) {
     if (auto updated = shard ? shard->UpdateRegistration() : Result<>(); !updated) {
       if (updated.error().code != ErrorCode::kUnavailable) return updated;
       LogEvent(spdlog::level::warn, "registration_failed", updated.error().message);
     }
-    poll(&signal_event, 1, shard ? kBackendCheckIntervalMs : -1);
+    std::array events{pollfd{signal_descriptor, POLLIN}, pollfd{updates.GetDescriptor(), POLLIN}};
+    poll(events.data(), events.size(), shard ? kBackendCheckIntervalMs : -1);
+    if (events[0].revents != 0) return {};
+    if (events[1].revents != 0 && shard != nullptr) ApplyServiceUpdates(updates, *shard);
   }
-  return {};
 }
 
 Result<> RunBridge(BridgeOptions options) {
@@ -91,6 +113,12 @@ Result<> RunBridge(BridgeOptions options) {
   const ipc::Descriptor signals(signalfd(-1, &stop_signals, SFD_CLOEXEC));
   if (!signals.IsOpen()) return ipc::MakeSystemError(errno, "signalfd");
 
+  ServiceUpdateReader updates;
+  Result<> prepared = ParseShardIds(options.shard_id_text).and_then([&](auto ids) {
+    options.shard.serve.shard_ids = std::move(ids);
+    return options.updates_path.empty() ? Result<>() : updates.Open(options.updates_path);
+  });
+  if (!prepared) return prepared;
   options.node.socket_path = options.socket_path;
   const ClientOptions client_options{.drain_timeout = kMaxGatherTimeout};
   const auto client = options.node.cluster_file.empty()
@@ -111,7 +139,7 @@ Result<> RunBridge(BridgeOptions options) {
     if (!shard) return tl::unexpected(shard.error());
   }
   NotifyServiceManager("READY=1");
-  Result<> result = RunUntilSignal(signals.Get(), shard->get());
+  Result<> result = RunUntilSignal(signals.Get(), shard->get(), updates);
   NotifyServiceManager("STOPPING=1");
   LogEvent(spdlog::level::info, "stopping", "waiting for the running calls");
   return result;

@@ -57,6 +57,7 @@ Result<> AddCallMetadata(const Request& request, grpc::ClientContext& context) {
     context.AddMetadata(key, value);
   }
   context.AddMetadata("coflow-shard-id", std::to_string(request.GetShardId()));
+  if (!request.GetVersion().empty()) context.AddMetadata("coflow-version", request.GetVersion());
   context.AddMetadata("coflow-caller-uid", std::to_string(request.GetCallerUid()));
   context.AddMetadata("coflow-id", std::to_string(request.GetCoflowId()));
   return {};
@@ -100,8 +101,8 @@ Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
     return MakeError(ErrorCode::kInvalidArgument, "backend must be a gRPC target, got {:?}",
                      bridge->options_.backend);
   }
-  ServeOptions status_options = bridge->options_.serve;
-  status_options.concurrency = 0;
+  const ServeOptions status_options{.allowed_uids = bridge->options_.serve.allowed_uids,
+                                    .allow_all_users = bridge->options_.serve.allow_all_users};
   const auto answer_fetch = [&encoder = bridge->status_encoder_](const Request& request) {
     encoder.AnswerFetch(request);
   };
@@ -122,11 +123,16 @@ ShardBridge::~ShardBridge() {
 Result<> ShardBridge::UpdateRegistration() {
   // The other states are those of a reconnection, as after a server's limit on a connection's age.
   const grpc_connectivity_state state = channel_->GetState(/*try_to_connect=*/true);
-  if (state == GRPC_CHANNEL_READY && !is_serving_ && !registration_.valid()) {
+  // Without shards, a new registration would get the calls by host.
+  const bool has_given_up_shards =
+      serve_request_.has_shard_ids && serve_request_.options.shard_ids.empty();
+  if (state == GRPC_CHANNEL_READY && !is_serving_ && !registration_.valid() &&
+      !has_given_up_shards) {
     const auto registered = std::make_shared<std::promise<Result<>>>();
     registration_ = registered->get_future();
     client_.ServeAsync(
-        options_.service, [this](const Request& request) { StartCall(request); }, options_.serve,
+        options_.service, [this](const Request& request) { StartCall(request); },
+        serve_request_.options,
         [registered](Result<> result) { registered->set_value(std::move(result)); });
   }
   if (registration_.valid()) {
@@ -144,6 +150,13 @@ Result<> ShardBridge::UpdateRegistration() {
                          options_.service, options_.backend));
   }
   return {};
+}
+
+Result<> ShardBridge::ApplyServiceUpdate(const ServiceUpdate& update) {
+  const bool is_registered = is_serving_ || registration_.valid();
+  return (is_registered ? client_.UpdateService(options_.service, update)
+                        : Validate(ServiceUpdateRequest{.update = update}))
+      .map([&] { ApplyUpdate(update, serve_request_); });
 }
 
 // In a callback, StopServing does not wait for the calls that the old server is finishing.

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "base/gather_requests.h"
 #include "coflow/client.h"
 #include "grpc_bridge/call_counter.h"
 #include "grpc_bridge/completion_loop.h"
@@ -35,6 +36,8 @@ class ShardBridge {
   // attempt has failed, so that calls go to other replicas. Call it periodically. After an error
   // the next call tries again.
   Result<> UpdateRegistration();
+  // Changes the current registration, if there is one, and all later ones.
+  Result<> ApplyServiceUpdate(const ServiceUpdate& update);
 
  private:
   struct BackendCall;
@@ -47,6 +50,7 @@ class ShardBridge {
 
   Client& client_;
   const ShardBridgeOptions options_;
+  ServeRequest serve_request_{options_.service, options_.serve};  // With the updates so far.
   std::future<Result<>> registration_;  // Valid while its result is outstanding.
   bool is_serving_ = false;
   StatusEncoder status_encoder_;

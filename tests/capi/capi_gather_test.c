@@ -226,6 +226,68 @@ static void test_embedded_node_of_a_one_host_cluster(void) {
   EXPECT(unlink(key_path) == 0 && unlink(cluster_path) == 0);
 }
 
+static void reply_with_shard(void* context, coflow_request* request) {
+  (void)context;
+  uint64_t shard_id;
+  const char* version;
+  EXPECT_OK(coflow_get_shard_id(request, &shard_id));
+  EXPECT_OK(coflow_get_request_version(request, &version));
+  char text[100];
+  const int size = snprintf(text, sizeof text, "%d %s %.*s", (int)shard_id, version,
+                            (int)request->payload.size, (const char*)request->payload.data);
+  EXPECT_OK(coflow_reply(request, text, (size_t)size));
+}
+
+static void expect_second_version(void* context, const coflow_shard_result* result) {
+  (void)context;
+  EXPECT(has_text(result->payload, "42 v2 first"));
+}
+
+static void post_at_second_version(void* context, coflow_error error,
+                                   const coflow_gather_update* update, const char* version) {
+  EXPECT_OK(error);
+  if (!update->is_final) return;
+  EXPECT(update->status == COFLOW_STATUS_COMPLETE && strcmp(version, "v2") == 0);
+  sem_post(context);
+}
+
+static void test_gather_by_shard_id(coflow_client* client) {
+  const uint64_t ids[] = {40, 41, 42};
+  const coflow_served_shards served = {.shard_ids = ids, .shard_id_count = 2, .version = "v1"};
+  EXPECT_OK(coflow_serve_shards(client, "index", reply_with_shard, NULL, NULL, 0, &served));
+  const coflow_bytes requests[] = {{"first", 5}, {"second", 6}};
+  const coflow_gather_options options = {
+      .service = "index", .timeout_ns = kTimeoutNs, .shard_requests = requests};
+  coflow_shard_selection selection = {.shard_ids = &ids[1],
+                                      .shard_id_count = 2,
+                                      .preferred_hosts = kHosts,
+                                      .preferred_host_count = 3};
+  coflow_gather_result* result;
+  const char* version;
+  EXPECT_OK(coflow_gather_shards(client, &options, NULL, &selection, &result));
+  EXPECT_OK(coflow_get_result_version(result, &version));
+  EXPECT(strcmp(version, "v1") == 0 && result->shard_result_count == 2);
+  for (size_t index = 0; index < 2; ++index) {
+    const coflow_shard_result* shard = &result->shard_results[index];
+    EXPECT(shard->shard_index == 0 ? has_text(shard->payload, "41 v1 first")
+                                   : strstr(shard->error_message, "shard 42") != NULL);
+  }
+  coflow_free_gather_result(result);
+
+  const coflow_served_shards update = {.shard_ids = &ids[2], .shard_id_count = 1, .version = "v2"};
+  EXPECT_OK(coflow_update_service(client, "index", "v1", &update));
+  selection = (coflow_shard_selection){.shard_ids = &ids[2], .shard_id_count = 1, .version = "v2"};
+  sem_t ended;
+  sem_init(&ended, 0, 0);
+  EXPECT_OK(coflow_start_gather_shards(client, &options, NULL, &selection, expect_second_version,
+                                       post_at_second_version, &ended, NULL));
+  sem_wait(&ended);
+  sem_destroy(&ended);
+  EXPECT_OK(coflow_stop_serving_version(client, "index", "v2", kTimeoutNs));
+  EXPECT_ERROR(coflow_gather_shards(client, &options, NULL, &selection, &result),
+               COFLOW_ERROR_NOT_FOUND, "version \"v2\"");
+}
+
 int main(int argc, char** argv) {
   EXPECT(argc == 4);
   coflow_client* clients[3];
@@ -242,6 +304,7 @@ int main(int argc, char** argv) {
   test_cancel_reaches_the_handler(clients);
   test_rejects_bad_arguments(clients[0]);
   test_extras_reach_the_handler(clients);
+  test_gather_by_shard_id(clients[0]);
   test_error_id_finds_the_message_on_any_thread();
   test_embedded_node_of_a_one_host_cluster();
 
