@@ -35,6 +35,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [The busiest aggregator](busiest-aggregator.md)
 - [Gathers on separate machines](gathers-on-machines.md)
 - [Slow hosts on 250 machines](slow-hosts-on-machines.md)
+- [The search workload through daemons on 250 machines](search-on-machines.md)
 
 ## Scheduling and overload
 

@@ -5,3 +5,19 @@
 The runs on 2,000 hosts so far had embedded nodes, uniform gathers and no failure. One machine holds about 400 hosts with the brief's fan-out, and they share one disk,
 so it cannot show how a stored coflow fares when it needs 250 of 2,000 disks and noisy machines, nor a shuffle of 80 GB.
 What limits gathers and stored coflows of `search` through `coflowd`: the CPU time of the extra hop, the stored coflows' syncs and witnesses, the skew, or the shedding? Does the shuffle complete beside them?
+
+Commit f9878f1d, 250 VMs of 4 vCPUs with 8 daemons each, and three replicas. The median VM lost 0.15 vCPUs and the worst 2.5. One run each, of 7 to 12 counted seconds.
+
+| Workload | Gathers on time, % | Shed | Stored coflows from 100 ms on time, % | Shed |
+|---|---|---|---|---|
+| Bare UDP, three replicas; one replica | 98.3; 84.5 | | 97.2 with one replica | |
+| `uniform` | 96.7 | 0 | | |
+| `search` | 84.0 | 8.6 | 11.1 | 59 |
+| `search --recomputable` | 86.3 | 5.9 | 11.0 | 62 |
+
+I had expected the disks to limit the stored coflows, but without syncs they did no better. **My cluster file was at fault too.** It put consecutive ids on one machine,
+and the workload's busiest leads are the lowest ids. That machine led 5% of all coflows, and its CPUs saturated. `cluster generate` spreads consecutive ids.
+The mistake was a good test, though: one saturated machine made every other lead shed 6% of its gathers, each of which had two other replicas, and most stored coflows, for no gain.
+
+The shuffle of 80 GB completed, with every byte verified, although five machines lost power for 100 s and five were paused for 29 s. Gathers of live leads did not change visibly during those faults.
+There were 10 late notices and one priority split of 220 ms; the six notices that the report names were on the saturated machine.

@@ -277,14 +277,16 @@ class Generator {
     trace.AddCoflow({}, ToDuration(timeout_s), profile_.bulk_weight, flows_);
   }
 
-  // From every fifth host to as many others, with at most 400 of each.
+  // From a random fifth of the hosts to as many others, with at most 400 of each.
   void AddWideShuffle(Trace& trace) {
     constexpr Duration kStart = std::chrono::seconds(10), kTimeout = std::chrono::minutes(5);
-    const uint32_t stride = std::max(5U, options_.host_count / 400);
+    const size_t count = std::clamp<size_t>(hosts_.size() / 5, 1, 400);
+    for (size_t index = 0; index < 2 * count; ++index)
+      std::swap(hosts_[index], hosts_[index + sampler_.DrawIndex(hosts_.size() - index)]);
     flows_.clear();
-    for (uint32_t sender = 1; sender < options_.host_count; sender += stride) {
-      for (uint32_t receiver = 0; receiver < options_.host_count; receiver += stride)
-        flows_.push_back({0, 0, static_cast<HostId>(sender), static_cast<HostId>(receiver)});
+    for (const HostId sender : std::span(hosts_).first(count)) {
+      for (const HostId receiver : std::span(hosts_).subspan(count, count))
+        flows_.push_back({0, 0, sender, receiver});
     }
     DrawSizes(profile_.wide_shuffle_bytes_per_host * options_.host_count);
     trace.AddCoflow(kStart, kTimeout, profile_.bulk_weight, flows_);
