@@ -26,8 +26,8 @@ constexpr size_t kRetainedWriterBytes = 4 << 20;
 constexpr uint64_t kBatchBytes = 128 << 10;
 // The loop's thread must have a watch or a gather this long before a standby would give the notice.
 constexpr Duration kMinAcceptMargin = std::chrono::milliseconds(1);
-// A channel repays its setup after about this many calls or batches of results.
-constexpr uint64_t kMinChannelReplyCount = 16;
+// A client that runs one gather and exits would not gain from a channel.
+constexpr uint64_t kMinChannelProgressCount = 16;
 
 Error MakeClosedError() { return {ErrorCode::kUnavailable, "the client was destroyed"}; }
 
@@ -540,8 +540,12 @@ void DaemonConnection::ReceiveReplies(bool is_channel_event) {
 // If another thread has the writer, the next reply causes another attempt.
 void DaemonConnection::AdvanceChannelSetup() {
   ChannelSetup& setup = channel_setup_;
-  const bool should_offer = !setup.has_offered && setup.gather_reply_count >= kMinChannelReplyCount;
-  if ((!should_offer && !setup.channel_for_writer) || !TryAcquireWriter()) return;
+  const bool should_offer =
+      !setup.has_offered &&
+      (session_.HasServices() || setup.progress_count >= kMinChannelProgressCount);
+  if ((!should_offer && !setup.channel_for_writer) || !is_connected_ || local_node_ ||
+      !TryAcquireWriter())
+    return;
   if (setup.channel_for_writer) {
     writer_.SetChannel(std::exchange(setup.channel_for_writer, nullptr));
   } else if (writer_.GetQueuedBytes() == 0) {
@@ -606,10 +610,10 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
     reads_[message->request_id].reply = std::move(*data);
     return {};
   }
-  auto* progress = std::get_if<GatherProgress>(&message->reply);
-  if (progress != nullptr) VerifyResults(*progress);
-  if (progress != nullptr || std::holds_alternative<ServiceCall>(message->reply))
-    ++channel_setup_.gather_reply_count;
+  if (auto* progress = std::get_if<GatherProgress>(&message->reply)) {
+    VerifyResults(*progress);
+    ++channel_setup_.progress_count;
+  }
   if (!reads_.empty()) reads_.erase(message->request_id);
   HandleReply(message->request_id, std::move(message->reply));
   return {};

@@ -186,7 +186,7 @@ class DaemonConnection final : public EventHandler,
   std::shared_ptr<ipc::Descriptor> socket_;  // Null while detached.
   ipc::FrameReader reader_;
   struct ChannelSetup {
-    uint64_t gather_reply_count = 0;
+    uint64_t progress_count = 0;
     bool has_offered = false;
     ipc::ChannelOffer offer;
     std::shared_ptr<ipc::SharedChannel> channel_for_writer;

@@ -46,6 +46,7 @@ class GatherSession {
     const auto found = services_.find(request_id);
     return found == services_.end() ? nullptr : &found->second.handler;
   }
+  [[nodiscard]] bool HasServices() const { return !services_.empty(); }
   [[nodiscard]] bool IsNodeRestarting() const { return is_node_restarting_; }
   [[nodiscard]] size_t GetRequestCount() const { return gathers_.size() + services_.size(); }
 

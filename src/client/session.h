@@ -94,6 +94,7 @@ class ClientSession {
     return gathers_.FindServiceHandler(request_id);
   }
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
+  [[nodiscard]] bool HasServices() const { return gathers_.HasServices(); }
   [[nodiscard]] bool IsNodeRestarting() const { return gathers_.IsNodeRestarting(); }
   [[nodiscard]] size_t GetRequestCount() const {
     return requests_.size() + gathers_.GetRequestCount();

@@ -28,7 +28,7 @@ struct FrameDecoder : Decoder {
   void SerializePayload(PayloadRef& payload) {
     Bytes bytes;
     (*this)(bytes);
-    payload = RetainBytes(bytes);
+    payload = frame.owner ? RetainBytes(bytes) : CopyPayload(bytes);
   }
 
   const Frame& frame;

@@ -15,6 +15,8 @@ constexpr int kAcceptBatchSize = 16;
 // Marks the token of a channel's wake descriptor, whose other bits are the client's id.
 constexpr uint64_t kChannelTokenFlag = uint64_t{1} << 62;
 constexpr size_t kReservedConnectionCount = 16;
+// Bounds the work that a client has left when a gather ends. A batch fits in a SharedChannel.
+constexpr uint64_t kMaxHeldResultBytes = 64 << 10;
 constexpr size_t kMaxUnchargedFrameBytes = 64 << 10;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 constexpr size_t kMaxStreamFlowCount = size_t{4} * kMaxFlowCount;
@@ -47,24 +49,29 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
   Connection* connection = FindConnection(token & ~kChannelTokenFlag);
   if (connection == nullptr) return;
   const bool is_channel_event = (token & kChannelTokenFlag) != 0;
-  if (is_channel_event && (connection->epoll_events & EPOLLIN) == 0) return;
+  if (is_channel_event && (connection->epoll_events & EPOLLIN) == 0) return DeferEvent(token);
   if ((epoll_events & EPOLLOUT) != 0) {
     connection->output.is_blocked = false;
     MarkDirty(*connection);
   }
-  if (!connection->deferred_admin_requests.empty()) return HandleNextAdminRequest(*connection);
+  if (!connection->deferred_admin_requests.empty()) {
+    DeferEvent(token);
+    return HandleNextAdminRequest(*connection);
+  }
   if (epoll_events == EPOLLOUT) return;
   connection->has_handled_admin_request = false;
   if (!is_network_behind || !connection->read_pacer.ShouldSkipIteration())
     ReadRequests(*connection, is_channel_event, slice_end);
   const ipc::SharedChannel* channel = connection->reader.GetChannel();
-  if (channel != nullptr && channel->HasInput()) MarkDirty(*connection);
+  if (channel != nullptr && channel->HasInput()) DeferEvent(token | kChannelTokenFlag);
 }
 
-// A socket stays ready, and WriteOutput signals a channel that has input.
+// A socket stays ready. WriteOutput signals a channel, once the connection may be read.
 void ClientServer::DeferEvent(uint64_t token) {
-  if ((token & kChannelTokenFlag) == 0) return;
-  if (Connection* connection = FindConnection(token & ~kChannelTokenFlag)) MarkDirty(*connection);
+  Connection* connection = FindConnection(token & ~kChannelTokenFlag);
+  if (connection == nullptr || (token & kChannelTokenFlag) == 0) return;
+  connection->needs_channel_event = true;
+  MarkDirty(*connection);
 }
 
 void ClientServer::ReadRequests(Connection& connection, bool is_channel_event, Time slice_end) {
@@ -207,7 +214,7 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   if (frame.type == ipc::FrameType::kAdminRequest) {
     const auto message = ipc::DecodeAdminMessage(frame, frame.type);
     if (!message) return tl::unexpected(message.error());
-    return StartRequest(connection, message->request_id, RequestKind::kSingleReply)
+    return StartRequest(connection, message->request_id, {RequestKind::kSingleReply})
         .map([&](bool is_accepted) {
           if (!is_accepted) return;
           connection.deferred_admin_requests.push_back(*message);
@@ -231,14 +238,15 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
     // A StopRequest finishes the gather or the service that it names.
     if (std::holds_alternative<StopRequest>(*request)) {
       const auto stopped = connection.requests.find(handle.request_id);
-      if (stopped == connection.requests.end() || stopped->second < RequestKind::kGather) return {};
+      if (stopped == connection.requests.end() || stopped->second.kind < RequestKind::kGather)
+        return {};
       FinishRequest(connection, handle.request_id);
     }
     handler_.HandleRequest(handle, connection.uid, std::move(*request));
     return {};
   }
-  const RequestKind kind = request ? GetRequestKind(*request) : RequestKind::kSingleReply;
-  return StartRequest(connection, handle.request_id, kind).map([&](bool is_accepted) {
+  const auto state = request ? MakeRequestState(*request) : RequestState{RequestKind::kSingleReply};
+  return StartRequest(connection, handle.request_id, state).map([&](bool is_accepted) {
     if (!is_accepted) return;
     if (!request) return SendReply(handle, std::move(request.error()));
     // The Sends of a query are paced instead of its Open, which renews the AdmissionLimits.
@@ -273,11 +281,12 @@ void ClientServer::HandleNextAdminRequest(Connection& connection) {
   MarkDirty(connection);
 }
 
-ClientServer::RequestKind ClientServer::GetRequestKind(const ClientRequest& request) {
-  if (std::holds_alternative<GatherRequest>(request)) return RequestKind::kGather;
-  if (std::holds_alternative<ServeRequest>(request)) return RequestKind::kService;
-  if (!IsWatch(request)) return RequestKind::kSingleReply;
-  return FindSpec(request)->finish_late ? RequestKind::kLateWatch : RequestKind::kWatch;
+ClientServer::RequestState ClientServer::MakeRequestState(const ClientRequest& request) {
+  if (const auto* gather = std::get_if<GatherRequest>(&request))
+    return {RequestKind::kGather, gather->deadline - gather->timeout / 2};
+  if (std::holds_alternative<ServeRequest>(request)) return {RequestKind::kService};
+  if (!IsWatch(request)) return {RequestKind::kSingleReply};
+  return {FindSpec(request)->finish_late ? RequestKind::kLateWatch : RequestKind::kWatch};
 }
 
 bool ClientServer::IsLastReply(RequestKind kind, const NodeReply& reply) {
@@ -292,8 +301,8 @@ bool ClientServer::IsLastReply(RequestKind kind, const NodeReply& reply) {
 }
 
 Result<bool> ClientServer::StartRequest(Connection& connection, uint64_t request_id,
-                                        RequestKind kind) {
-  if (request_id == 0 || !connection.requests.emplace(request_id, kind).second) {
+                                        RequestState state) {
+  if (request_id == 0 || !connection.requests.emplace(request_id, state).second) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "request_id must be nonzero and not in use, got {}", request_id);
   }
@@ -320,8 +329,9 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   }
   const auto request = connection->requests.find(handle.request_id);
   if (request == connection->requests.end()) return;
-  MarkDirty(*connection);
+  const auto [kind, latest_hold_time] = request->second;
   if (auto* data = std::get_if<FlowData>(&reply)) {
+    MarkDirty(*connection);
     return StartStream(*connection, handle.request_id, std::move(*data));
   }
   const ipc::FrameWriter& writer = connection->output.writer;
@@ -332,19 +342,22 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
                       writer.GetQueuedBytes(), options_.max_gather_reply_bytes)
                 .value();
   }
-  const bool is_last_reply = IsLastReply(request->second, reply);
+  const bool is_last_reply = IsLastReply(kind, reply);
   if (auto* progress = std::get_if<GatherProgress>(&reply)) {
+    const bool can_wait = !progress->update;
     ipc::WriteProgress(connection->output.writer, handle.request_id, std::move(*progress));
+    can_wait ? ScheduleResults(*connection, latest_hold_time) : MarkDirty(*connection);
   } else {
     ipc::WriteReply(connection->output.writer, handle.request_id, reply);
+    MarkDirty(*connection);
   }
   // Only a service's calls can add further referenced payloads.
-  if ((request->second == RequestKind::kService
-           ? writer.GetQueuedBytes()
-           : writer.GetBufferedBytes()) > options_.disconnect_bytes) {
+  if ((kind == RequestKind::kService ? writer.GetQueuedBytes() : writer.GetBufferedBytes()) >
+      options_.disconnect_bytes) {
     LogClientWarning(fmt::format("closed a connection of uid {} with {} bytes of unread replies",
                                  connection->uid, connection->output.writer.GetQueuedBytes()));
     connection->has_failed = true;
+    MarkDirty(*connection);
   }
 
   if (is_last_reply) FinishRequest(*connection, handle.request_id);
@@ -355,6 +368,18 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
       update->miss_reason != MissReason::kRefused && !connection->output.is_blocked) {
     connection->output.Flush(connection->socket->Get());
   }
+}
+
+void ClientServer::ScheduleResults(Connection& connection, Time latest_hold_time) {
+  const Time now = Clock::now();
+  const Time due_time =
+      std::min(connection.result_time + options_.result_interval, latest_hold_time);
+  if (due_time <= now || connection.output.writer.GetQueuedBytes() >= kMaxHeldResultBytes) {
+    connection.result_time = now;
+    return MarkDirty(connection);
+  }
+  if (!std::exchange(connection.is_held, true)) held_clients_.push_back(connection.id);
+  hold_end_time_ = std::min(hold_end_time_, due_time);
 }
 
 void ClientServer::SendAdminReply(RequestHandle handle, Result<std::string> result_json) {
@@ -444,8 +469,8 @@ void ClientServer::WriteOutput(Connection& connection) {
   if (std::exchange(connection.epoll_events, events) != events) {
     ControlEpoll(EPOLL_CTL_MOD, connection.socket->Get(), connection.id, events);
   }
-  const ipc::SharedChannel* channel = connection.reader.GetChannel();
-  if ((events & EPOLLIN) != 0 && channel != nullptr && channel->HasInput()) channel->ScheduleRead();
+  if ((events & EPOLLIN) != 0 && std::exchange(connection.needs_channel_event, false))
+    connection.reader.GetChannel()->ScheduleRead();
 }
 
 Time ClientServer::Flush() {
@@ -454,11 +479,19 @@ Time ClientServer::Flush() {
     for (const ClientId id : std::exchange(descriptor_limited_clients_, {}))
       HandleEvent(id, EPOLLOUT);
   }
+  if (hold_end_time_ != kNever && hold_end_time_ <= Clock::now()) {
+    for (const ClientId id : held_clients_) {
+      Connection& connection = *FindConnection(id);
+      connection.result_time = hold_end_time_;
+      MarkDirty(connection);
+    }
+  }
   while (!dirty_clients_.empty()) {
     Connection* connection = FindConnection(dirty_clients_.back());
     dirty_clients_.pop_back();
     if (connection == nullptr) continue;
     connection->is_dirty = false;
+    if (std::exchange(connection->is_held, false)) std::erase(held_clients_, connection->id);
     if (!connection->has_failed) WriteOutput(*connection);
     if (connection->has_failed) CloseConnection(connection->id);
   }
@@ -467,7 +500,8 @@ Time ClientServer::Flush() {
         ControlEpoll(EPOLL_CTL_ADD, listener_->GetDescriptor(), kFirstToken, EPOLLIN);
     accept_resume_time_ = is_watched ? kNever : Clock::now() + kAcceptRetryDelay;
   }
-  return std::min(accept_resume_time_, write_retry_time_);
+  if (held_clients_.empty()) hold_end_time_ = kNever;
+  return std::min({accept_resume_time_, write_retry_time_, hold_end_time_});
 }
 
 void ClientServer::AnnounceRestart() {
@@ -494,6 +528,7 @@ void ClientServer::CloseConnection(ClientId client) {
   Connection& connection = *node.mapped();
   ReleasePartialFrame(connection);
   std::erase(connection.usage->waiting_clients, client);
+  std::erase(held_clients_, client);
   // The socket stays open until a background thread closes it.
   ControlEpoll(EPOLL_CTL_DEL, connection.socket->Get(), 0, 0);
   shutdown(connection.socket->Get(), SHUT_RDWR);

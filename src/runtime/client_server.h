@@ -47,6 +47,9 @@ struct ClientServerOptions {
   uint64_t disconnect_bytes = 256 << 20;
   // Past this many, a gather with a further large reply fails. That reply needed no grant.
   uint64_t max_gather_reply_bytes = uint64_t{1} << 30;
+  // Results of gathers wake a client at most this often, unless an update, another reply or 64 KiB
+  // of them come first. That applies only in the first half of a gather's timeout.
+  Duration result_interval = std::chrono::milliseconds(1);
   // If set, it encodes the flows of Reads while there are many, and those that must be read from
   // disk. Call Flush after its completions.
   Executor* executor = nullptr;
@@ -85,6 +88,10 @@ class ClientServer {
  private:
   // Determines which reply finishes a request.
   enum class RequestKind : uint8_t { kSingleReply, kWatch, kLateWatch, kGather, kService };
+  struct RequestState {
+    RequestKind kind{};
+    Time latest_hold_time;  // A gather's results may be held back until then.
+  };
   struct UserUsage {
     size_t connection_count = 0;
     size_t channel_count = 0;
@@ -115,14 +122,17 @@ class ClientServer {
     // An administrative request can take milliseconds, so an iteration handles only one. The others
     // of its read wait here, and the socket is not read meanwhile.
     std::list<ipc::AdminMessage> deferred_admin_requests;
-    bool has_handled_admin_request = false;               // In this iteration.
-    absl::flat_hash_map<uint64_t, RequestKind> requests;  // The unfinished ones, by id.
+    bool has_handled_admin_request = false;                // In this iteration.
+    absl::flat_hash_map<uint64_t, RequestState> requests;  // The unfinished ones, by id.
+    Time result_time;  // When results of a gather were last written.
     uint32_t epoll_events = 0;
     bool needs_executor = false;  // Until its streams have ended.
     bool has_hello = false;
     bool has_offered_channel = false;
+    bool needs_channel_event = false;  // Its channel has input that the client will not signal.
     bool is_slow = false;
     bool is_dirty = false;
+    bool is_held = false;  // It is among `held_clients_`.
     bool has_failed = false;
   };
 
@@ -136,15 +146,17 @@ class ClientServer {
   void ReleasePartialFrame(Connection& connection);
   void HandleNextAdminRequest(Connection& connection);
   // Returns false, after replying, if the user has too many requests.
-  Result<bool> StartRequest(Connection& connection, uint64_t request_id, RequestKind kind);
+  Result<bool> StartRequest(Connection& connection, uint64_t request_id, RequestState state);
   static void FinishRequest(Connection& connection, uint64_t request_id);
-  static RequestKind GetRequestKind(const ClientRequest& request);
+  static RequestState MakeRequestState(const ClientRequest& request);
   static bool IsLastReply(RequestKind kind, const NodeReply& reply);
   void StartStream(Connection& connection, uint64_t request_id, FlowData data);
   void UpdateSlowState(Connection& connection);
   void WriteOutput(Connection& connection);
   void StartOutputJob(Connection& connection);
   void RecordProgress(Connection& connection, const ClientOutput::Progress& progress);
+  // Has Flush write a gather's queued results, now or with later ones.
+  void ScheduleResults(Connection& connection, Time latest_hold_time);
   void MarkDirty(Connection& connection);
   void CloseConnection(ClientId client);
   bool ControlEpoll(int operation, int descriptor, uint64_t token, uint32_t events) const;
@@ -159,6 +171,8 @@ class ClientServer {
   std::unordered_map<uint32_t, UserUsage> usage_by_uid_;
   size_t channel_count_ = 0;
   std::vector<ClientId> dirty_clients_;
+  std::vector<ClientId> held_clients_;  // Written at `hold_end_time_`.
+  Time hold_end_time_ = kNever;
   absl::flat_hash_set<ClientId> descriptor_limited_clients_;  // Written at `write_retry_time_`.
   Time write_retry_time_ = kNever;
   // Each payload that holds a descriptor or a mapping holds a reference to its user's.

@@ -629,6 +629,40 @@ TEST_F(ClientTest, ListHostsFailsInACallback) {
   EXPECT_TRUE(HasError(hosts.get_future().get(), ErrorCode::kInvalidArgument, "callback"));
 }
 
+TEST_F(ClientTest, ResultsWaitForABatchOnlyEarlyInTheirGather) {
+  server_options_.result_interval = 1h;
+  server_.reset();
+  StartServer();
+  const auto client = Connect().value();
+  const auto start_gather = [&](Duration timeout) {
+    client->GatherAsync(
+        {.service = "test", .timeout = timeout, .shards = std::vector<std::vector<HostId>>(9, {3})},
+        nullptr, nullptr);
+    EXPECT_TRUE(ServeUntil([&] { return !requests_.empty(); }));
+    return std::exchange(requests_, {}).front().first;
+  };
+  uint32_t shard_index = 0;
+  const auto is_held = [&](RequestHandle gather, size_t size, std::optional<GatherUpdate> update) {
+    const PayloadRef payload = MemoryPayload::Copy(MakeBytes(size, 1));
+    server_->SendReply(gather, GatherProgress{{{.shard_index = shard_index++, .result = payload}},
+                                              std::move(update)});
+    const bool has_timeout = server_->Flush() != kNever;
+    EXPECT_EQ(server_->HasUnwrittenReplies(), has_timeout);
+    return has_timeout;
+  };
+  const RequestHandle gather = start_gather(60s);
+  is_held(gather, 10, GatherUpdate{.status = Status::kAdmitted});
+  EXPECT_FALSE(is_held(gather, 66'000, {}));
+  EXPECT_TRUE(is_held(gather, 10, {}));
+  EXPECT_TRUE(is_held(gather, 60'000, {}));
+  EXPECT_FALSE(is_held(gather, 6'000, {}));
+  EXPECT_TRUE(is_held(gather, 10, {}));
+  EXPECT_FALSE(is_held(gather, 10, GatherUpdate{.status = Status::kDemoted}));
+
+  is_held(start_gather(200ms), 10, {});
+  EXPECT_TRUE(ServeUntil([&] { return !server_->HasUnwrittenReplies(); }));
+}
+
 class ClientChannelTest : public ClientTest {
  protected:
   void StartService() {
