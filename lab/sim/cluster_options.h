@@ -46,6 +46,7 @@ struct SimulatedClusterOptions {
   // share rises with the cube of a random number for each host, up to max_steal_share.
   double max_steal_share = 0;
   Duration steal_period = std::chrono::milliseconds(4);
+  uint32_t hosts_per_vm = 1;  // This many hosts with adjacent ids lose the same periods.
   // Each clock starts at a random time, and its rate is off by up to this share.
   double max_clock_skew = 0;
   // Datagrams lose their GatherProposalFrames, so no lead learns of a sender's victims.

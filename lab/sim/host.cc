@@ -346,9 +346,10 @@ const DiskStore* SimulatedHost::GetDiskStore() const {
 
 void SimulatedHost::SkipStolenPeriod() {
   const int64_t period = queue_.GetTime().time_since_epoch() / options_.steal_period;
+  const HostId vm_index = id_ / options_.hosts_per_vm;
   const double share = options_.max_steal_share *
-                       std::pow(ConvertHashToShare(HashValues(id_, options_.seed, ~0)), 3);
-  if (ConvertHashToShare(HashValues(id_, options_.seed, period)) >= share) return;
+                       std::pow(ConvertHashToShare(HashValues(vm_index, options_.seed, ~0)), 3);
+  if (ConvertHashToShare(HashValues(vm_index, options_.seed, period)) >= share) return;
   next_poll_time_ = std::max(next_poll_time_, Time((period + 1) * options_.steal_period));
 }
 

@@ -53,6 +53,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       {"max_clock_skew", &cluster.max_clock_skew, 0, 0.1},
       {"max_steal_share", &cluster.max_steal_share, 0, 0.9},
       {"steal_period_us", &cluster.steal_period, 1},
+      {"hosts_per_vm", &cluster.hosts_per_vm, 1, kUnknownHost},
       {"poll_interval_us", &cluster.poll_interval},
       {"datagram_cpu_us", &cluster.datagram_cpu_time},
       {"byte_cpu_ns", &cluster.byte_cpu_ns, 0, 1e6},

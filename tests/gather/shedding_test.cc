@@ -40,8 +40,7 @@ class SheddingTest : public testing::Test {
   void Start(HostId host_count = 8, bool is_shedding_enabled = true) {
     loads_.clear();
     idle_times_.clear();
-    SimulatedClusterOptions options{
-        .host_count = host_count, .fabric = {.link_mbps = 10'000}, .store_kind = StoreKind::kNone};
+    options.host_count = host_count;
     options.node.is_shedding_enabled = is_shedding_enabled;
     cluster = std::make_unique<SimulatedCluster>(options);
     for (HostId host = 0; host < host_count; ++host) {
@@ -99,6 +98,29 @@ class SheddingTest : public testing::Test {
     });
   }
 
+  // Every host leads and serves gathers of 30 shards, with timeouts of 40 to 240 ms. The worst
+  // hosts lose 70% of their time, in slices of 40 ms.
+  std::vector<Load*> StartNoisyFleet(double rate) {
+    options.max_steal_share = 0.7;
+    options.steal_period = 40ms;
+    Start(/*host_count=*/96);
+    std::vector<HostId> hosts;
+    for (HostId host = 0; host < 96; ++host) {
+      service_times[host] = 1us;
+      hosts.push_back(host);
+    }
+    std::vector<Load*> loads;
+    for (const Duration timeout : {40ms, 120ms, 240ms}) {
+      loads.push_back(&AddLoad({.rate = rate / 3,
+                                .leads = hosts,
+                                .shards = hosts,
+                                .random_shard_count = 30,
+                                .timeout = timeout}));
+    }
+    return loads;
+  }
+
+  SimulatedClusterOptions options{.fabric = {.link_mbps = 10'000}, .store_kind = StoreKind::kNone};
   std::unique_ptr<SimulatedCluster> cluster;
   uint32_t worker_count = kMaxConcurrency;   // What each host tells its plan.
   std::map<HostId, Duration> service_times;  // By default kServiceTime.
@@ -242,6 +264,33 @@ TEST_F(SheddingTest, SeveralSlowHostsDoNotShedTheGathersThatAvoidThem) {
   const Load& uninvolved = AddLoad({.rate = 5, .shards = {5, 6, 7}});
   Run(0s, 6s);
   EXPECT_EQ(uninvolved.complete_count, uninvolved.offered_count);
+}
+
+TEST_F(SheddingTest, StolenCpuTimeShedsNothing) {
+  const std::vector<Load*> loads = StartNoisyFleet(/*rate=*/150);
+  Run(0s, 8s);
+  EXPECT_LT(loads[1]->complete_count, 0.7 * loads[1]->offered_count);
+  for (const Load* load : loads) EXPECT_EQ(load->shed_count, 0);
+}
+
+TEST_F(SheddingTest, ThresholdsEndAfterAnOverloadOfNoisyHosts) {
+  const std::vector<Load*> loads = StartNoisyFleet(/*rate=*/150);
+  for (HostId host = 0; host < 96; host += 8) service_times[host] = 40ms;
+  Run(1s, 1s);
+  EXPECT_GT(loads[2]->shed_count, 0.5 * loads[2]->offered_count);
+  for (HostId host = 0; host < 96; host += 8) service_times[host] = 1us;
+  Run(5s, 3s);
+  for (const Load* load : loads) EXPECT_LT(load->shed_count, 0.02 * load->offered_count);
+}
+
+TEST_F(SheddingTest, OverloadedLeadOfANoisyFleetShedsOnlyItsOwnGathers) {
+  const std::vector<Load*> loads = StartNoisyFleet(/*rate=*/150);
+  for (Load* load : loads) std::erase(load->leads, 0);
+  const Load& hot = AddLoad(
+      {.rate = 1000, .shards = loads[0]->shards, .random_shard_count = 3, .callback_time = 10ms});
+  Run(0s, 6s);
+  EXPECT_GT(hot.shed_count, 0.5 * hot.offered_count);
+  for (const Load* load : loads) EXPECT_EQ(load->shed_count, 0);
 }
 
 TEST_F(SheddingTest, SlowLeadDoesNotBlameTheHostsThatItCalls) {

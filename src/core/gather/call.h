@@ -121,12 +121,14 @@ struct Call {
   // Shared with the gathers that are nested in the call. Null until one starts, unless the lead has
   // sent a version.
   std::shared_ptr<TreeVersion> tree_version;
-  uint64_t call_id = 0;  // See ServiceCall.
+  uint32_t service_hash = 0;  // See HashServiceName.
+  uint64_t call_id = 0;       // See ServiceCall.
   Duration timeout{};
   HandlerCost cost;
   // The calls of this tier that its root gather is expected to have. Victims are ranked by it.
   uint32_t tree_call_count = 1;
   Time arrival_time;
+  Duration socket_delay{};  // Of its request, before `arrival_time`.
   SheddingRank shedding_rank;
   uint32_t queue_time_us = 0;  // See ReplyFrame.
   uint32_t handler_time_us = 0;

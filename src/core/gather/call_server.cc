@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/long_status.h"
+#include "core/gather/gather_shedding.h"
 
 namespace coflow {
 namespace {
@@ -86,6 +87,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   const Time deadline = std::min(issue_time + frame.time_left, max_deadline);
   if (deadline <= services_.now) {
     ++services_.metrics.requests_expired;
+    if (frame.body) RecordExpiredRequest(ports_, frame);
     return;
   }
   if (frame.status == Status::kDemoted) sender_.MergeStatus(gather.GetKey(), frame.status);
@@ -244,6 +246,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, cons
   call.service_id = route.service->id;
   call.shard_id = route.shard_id;
   if (body.tree_version) call.tree_version = std::make_shared<TreeVersion>(*body.tree_version);
+  call.service_hash = HashServiceName(body.service_owner_uid, AsText(body.service));
   ports_.GetShedder().RecordFlows(body.caller_uid, 1);
   call.call_id = ++last_call_id_;
   call.timeout = body.timeout;
@@ -252,6 +255,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, cons
   call.shedding_rank = body.shedding_rank;
   call.failover_count = body.failover_count;
   call.arrival_time = services_.now;
+  call.socket_delay = services_.socket_delay;
   // The least ack delay means this iteration, before the handler can crash the process.
   if (body.ack_delay_us > 0 && !is_trial) {
     call.ack_time = services_.now + (body.ack_delay_us - 1) * 1us;
@@ -339,6 +343,7 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   calls_.Finish(call, CallState::kAnswered);
   calls_.SetPayload(call, std::move(*reply));
   call.checksum = answer.checksum;
+  RecordCallDelay(ports_, call);
   // A reply can also wait at the egress port.
   if (!ports_.GetEgress().HasOtherQueuedDemand(call.key.first)) call.ack_time = kNever;
   responder_.Respond(call);
@@ -446,6 +451,7 @@ void CallServer::EraseCall(Call& call) {
 
 // ExpiredCalls covers other gathers too, so it gets only deadlines that a slower lead has reached.
 void CallServer::ExpireCall(Call& call) {
+  if (call.state == CallState::kRunning) RecordCallDelay(ports_, call);
   const Time latest_deadline = call.deadline + Scale(call.timeout, kClockRateTolerance);
   if (std::exchange(call.is_expired, true) || services_.now >= latest_deadline) {
     return EraseCall(call);

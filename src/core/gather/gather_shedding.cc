@@ -113,18 +113,51 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
       const bool is_late_error = shard.state == ShardState::kFailed && has_failed &&
                                  shard.lateness > Scale(request.timeout, kLateErrorShare);
       delays.push_back({shard.host, std::min(delay, request.timeout),
-                        is_late_error || delay >= request.timeout, handler_time});
+                        is_late_error || delay >= request.timeout, handler_time,
+                        lead_delay + shard.socket_delay});
     } else if (has_failed && age >= request.timeout && shard.state > ShardState::kUngranted) {
       const Duration delay = lead_delay + services.now - shard.GetDueTime({});
       // A dead host is no sign of an overload.
       if (peers.IsResponsive(shard.host, start_time) ||
           table.GetHostDelay(shard) > Duration::zero())
-        delays.push_back(
-            {shard.host, std::clamp<Duration>(delay, 0s, request.timeout), /*has_expired=*/true});
+        delays.push_back({shard.host,
+                          std::clamp<Duration>(delay, 0s, request.timeout),
+                          /*has_expired=*/true,
+                          {},
+                          lead_delay});
     }
   }
   if (delays.empty()) return;
   ports.GetShedder().RecordGatherDelays(query, delays);
+}
+
+void RecordCallDelay(Ports& ports, const Call& call) {
+  const Duration queue_time = call.queue_time_us * 1us;
+  const Duration delay = ports.GetServices().now - call.arrival_time + call.socket_delay -
+                         queue_time - call.nested_cost.optional_wait;
+  const bool is_port_busy = ports.GetEgress().HasOtherQueuedDemand(call.key.first);
+  ports.GetShedder().RecordCall(
+      {.uid = call.spec.owner_uid,
+       .service = call.service_hash,
+       .lead = call.spec.lead,
+       .time = {.delay = std::clamp(delay, Duration::zero(), call.timeout),
+                .has_expired = call.IsUnanswered(),
+                .timeout = call.timeout,
+                .rank_bound = call.shedding_rank.upper_bound / kRankScale,
+                .handler_time = call.handler_time_us * 1us},
+       .planned_wait = is_port_busy ? call.timeout : queue_time});
+}
+
+void RecordExpiredRequest(Ports& ports, const RequestFrame& frame) {
+  const RequestBody& body = *frame.body;
+  ports.GetShedder().RecordCall(
+      {.uid = body.caller_uid,
+       .service = HashServiceName(body.service_owner_uid, AsText(body.service)),
+       .lead = frame.gather.lead,
+       .time = {.delay = std::min(ports.GetServices().socket_delay, body.timeout),
+                .has_expired = true,
+                .timeout = body.timeout,
+                .rank_bound = body.shedding_rank.upper_bound / kRankScale}});
 }
 
 }  // namespace coflow

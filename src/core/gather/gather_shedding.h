@@ -1,6 +1,8 @@
-// What a gather asks of the LoadShedder before it starts, and tells it when it ends.
+// What a gather asks of the LoadShedder before it starts, and what it and its calls tell it when
+// they end.
 #pragma once
 
+#include "core/gather/call.h"
 #include "core/gather/shard_table.h"
 
 namespace coflow {
@@ -20,5 +22,10 @@ void ReportShedGather(NodeServices& services, RequestHandle handle, const Query&
 // Call when the gather has ended. `cause` is present if a plan demoted it.
 void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& request,
                         const ShardTable& table, const std::optional<DemotionCause>& cause);
+
+// Call at the host of `call` when it is answered, or expires while it runs.
+void RecordCallDelay(Ports& ports, const Call& call);
+// Call for a `frame` with a body that is read after its deadline.
+void RecordExpiredRequest(Ports& ports, const RequestFrame& frame);
 
 }  // namespace coflow

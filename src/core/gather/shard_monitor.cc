@@ -31,6 +31,7 @@ void ShardMonitor::RequestCheck() {
 
 bool ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration call_time) {
   are_all_shards_silent_ = false;
+  shard.socket_delay = std::min(services_.socket_delay, shard.lateness);
   // A host without the capability does not say that it repeats a reply.
   if (shard.timeout_count > 0 && !peers_.HasCapability(host, Capability::kHostHealth))
     RecordLoss(shard, /*is_request_lost=*/false);

@@ -99,6 +99,7 @@ struct Shard {
   Time delivery_time;             // The same, plus the time that the upload of the body takes.
   Time grant_time;                // When the port planned to receive the first grant's bytes.
   Duration lateness{};            // Of the announcement, after GetDueTime.
+  Duration socket_delay{};        // The part of `lateness` that passed in the lead's socket.
   Time progress_time;             // Of the last new bytes or CallProgressFrame.
   Time first_start_time;          // When `first_host` was sent the body.
   Time first_late_time = kNever;  // From then a silence of `first_host` is that host's own fault.

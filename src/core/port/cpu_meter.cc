@@ -4,13 +4,16 @@ namespace coflow {
 
 void CpuMeter::NoteSocketDelay() {
   const Time sleep_time = std::exchange(sleep_time_, kNever);
-  if (sleep_time < services_.now)
-    period_.wait_time += std::min(services_.socket_delay, services_.now - sleep_time);
+  if (sleep_time >= services_.now) return;
+  const Duration gap = services_.now - sleep_time;
+  period_.wait_time += std::min(services_.socket_delay, gap);
+  if (services_.socket_delay > gap) loaded_time_ += gap;
 }
 
 void CpuMeter::NoteBusyTime(Duration time) {
   sleep_time_ = services_.now + time;
   period_.busy_time += time;
+  loaded_time_ += time;
   const Duration elapsed = std::max(services_.now - start_time_, period_.busy_time);
   if (elapsed < kPortTuning.cpu.period) return;
   // The last iteration may run beyond `now`. That time belongs to this period, not to the next.

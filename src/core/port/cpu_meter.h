@@ -28,6 +28,9 @@ class CpuMeter {
 
   // Datagrams may be waiting for the loop, so their delay says nothing about the network.
   [[nodiscard]] bool IsBusy() const { return services_.now < busy_expiry_; }
+  // The total time in which the loop ran, or had left datagrams in the socket. A wait for a core
+  // after a sleep does not count, because less work would not shorten it.
+  [[nodiscard]] Duration GetLoadedTime() const { return loaded_time_; }
   // The loop's time for `work`, or zero unless the loop has recently been saturated.
   [[nodiscard]] Duration GetTime(PortWork work) const {
     if (services_.now >= expiry_) return {};
@@ -50,6 +53,7 @@ class CpuMeter {
   const NodeServices& services_;
   Time start_time_;           // Of the period.
   Time sleep_time_ = kNever;  // The end of the last iteration, until the next reads a datagram.
+  Duration loaded_time_{};
   Period period_;
   std::array<Period, kSampleCount> samples_;
   uint32_t saturated_count_ = 0;  // Of consecutive periods.

@@ -5,22 +5,31 @@
 namespace coflow {
 namespace {
 
-constexpr size_t kMaxLedServiceCount = 4096;
+constexpr size_t kMaxServiceCount = 4096;
 constexpr size_t kMaxEndedQueryCount = 1024;
 
 DemotionCause MakeCause(HostId host, PortSide side) {
   return {.host = host, .side = side, .bottleneck = Bottleneck::kUnplanned};
 }
 
+// A full table starts again.
+template <typename Map>
+typename Map::mapped_type& FindOrCreate(Map& map, const typename Map::key_type& key) {
+  if (map.size() >= kMaxServiceCount && !map.contains(key)) map.clear();
+  return map[key];
+}
+
 // Near their capacity, equal hosts have very unequal queues, but all of them have some. So the
 // faster half of the hosts bounds the delay that an overload of the whole service can explain. A
 // minority of slow hosts does not move it.
-Duration BoundCommonDelay(std::span<const HostDelay> delays) {
-  std::vector<HostDelay> sorted(delays.begin(), delays.end());
+template <typename Projection>
+Duration BoundCommonDelay(std::span<const HostDelay> delays, Projection get_delay) {
+  std::vector<Duration> sorted(delays.size());
+  std::ranges::transform(delays, sorted.begin(), get_delay);
   const auto median = sorted.begin() + (std::ssize(sorted) - 1) / 2;
-  std::ranges::nth_element(sorted, median, {}, &HostDelay::delay);
-  const Duration min_delay = std::ranges::min(delays, {}, &HostDelay::delay).delay;
-  return min_delay + Scale(median->delay - min_delay, kOverloadTuning.tail_factor);
+  std::ranges::nth_element(sorted, median);
+  const Duration min_delay = *std::min_element(sorted.begin(), median + 1);
+  return min_delay + Scale(*median - min_delay, kOverloadTuning.tail_factor);
 }
 
 }  // namespace
@@ -50,7 +59,7 @@ void LoadShedder::Service::RemoveHandledQueries(Time now) {
 }
 
 LeadLoad LoadShedder::MeasureLoad(uint32_t uid, const Service& service) const {
-  return {.max_rank_bound = service.max_rank_bound,
+  return {.max_rank_bound = service.max_rank.value,
           .user_share = table_.GetShares().ComputeShare(uid),
           .running_count = static_cast<double>(service.token.use_count() - 1 +
                                                std::ssize(service.ended_queries)),
@@ -96,14 +105,8 @@ std::vector<HostThreshold> LoadShedder::ListHostThresholds(ServiceId id, Duratio
 
 std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
   const ServiceId id(query.uid, query.service);
-  if (led_services_.size() >= kMaxLedServiceCount && !led_services_.contains(id)) {
-    led_services_.clear();
-  }
-  Service& service = led_services_[id];
-  const Duration elapsed = services_.now - std::exchange(service.query_time, services_.now);
-  service.max_rank_bound =
-      std::max(query.rank.upper_bound / kRankScale,
-               service.max_rank_bound - std::abs(1.0 * elapsed / kOverloadTuning.rank_decay_time));
+  Service& service = FindOrCreate(led_services_, id);
+  service.max_rank.Add(services_.now, query.rank.upper_bound / kRankScale);
   service.callback_delay = std::clamp(query.callback_delay, Duration::zero(), query.timeout);
   service.RemoveHandledQueries(services_.now);
   query.start_time = services_.now - query.age;
@@ -138,7 +141,7 @@ void LoadShedder::CheckStall(ServiceId id, Service& service, const Query& query)
                   {.delay = stall_time,
                    .timeout = query.timeout,
                    .rank_bound = query.rank.upper_bound / kRankScale},
-                  query.load);
+                  /*lead_time=*/{}, query.load);
   }
 }
 
@@ -164,18 +167,21 @@ std::vector<HostThreshold> LoadShedder::ListStoredThresholds(uint32_t uid) const
 }
 
 void LoadShedder::AddLeadSample(ServiceId id, Service& service, const DelaySample& sample,
-                                const LeadLoad& load) {
+                                Duration lead_time, const LeadLoad& load) {
   const Time now = services_.now;
   const ThresholdScope shared_scope{id.first, id.second, HostRole::kLead};
   OverloadController& own = service.controller;
   const OverloadController* followed = FindSharedController(id, service);
+  // Other leads share no queue with this one's socket, port or caller.
+  DelaySample remote = sample;
+  remote.delay -= lead_time;
   // A standing queue delays all queries that pass it, so a fast one shows that this lead's do not.
-  if (followed == nullptr || followed->HasQueue() || followed->IsQueued(sample.delay)) {
-    service.is_following = (followed != nullptr ? *followed : own).IsQueued(sample.delay);
+  if (followed == nullptr || followed->HasQueue() || followed->IsQueued(remote.delay)) {
+    service.is_following = (followed != nullptr ? *followed : own).IsQueued(remote.delay);
   }
   if (followed != nullptr) {
     OverloadController updated = *followed;
-    updated.AddSample(now, sample, load);
+    updated.AddSample(now, remote, load);
     table_.Publish(shared_scope, updated);
   }
   const bool was_shedding = own.IsShedding(now);
@@ -184,7 +190,8 @@ void LoadShedder::AddLeadSample(ServiceId id, Service& service, const DelaySampl
   table_.Publish({id.first, id.second, HostRole::kLead, services_.options.host}, own);
   // Only a new threshold is shared, because a slow lead's own would soon be too low for the others.
   const OverloadController* shared = table_.Find(shared_scope);
-  if (!was_shedding && (shared == nullptr || !shared->IsShedding(now))) {
+  if (!was_shedding && lead_time <= remote.delay &&
+      (shared == nullptr || !shared->IsShedding(now))) {
     table_.Publish(shared_scope, own);
   }
 }
@@ -207,7 +214,7 @@ void LoadShedder::RecordDelays(const Query& query, const std::optional<HostDelay
                                std::span<const HostDelay> delays) {
   Service* service = EndQuery(query);
   if (service == nullptr) return;
-  service->demoted_share -= service->demoted_share / kOverloadTuning.demoted_count_window;
+  service->demoted_share -= service->demoted_share / kOverloadTuning.count_window;
   // A plan serves the queries that it keeps without a queue, however many it demotes.
   const bool is_exception = service->IsMostlyDemoted() && !service->HasOneDemotingHost() &&
                             !service->controller.IsShedding(services_.now);
@@ -231,15 +238,33 @@ void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDel
   if (second || slowest.host == services_.options.host) previous = second.value_or(slowest);
   last = slowest;
   HostDelay lead_delay = previous && previous->delay < slowest.delay ? *previous : slowest;
-  if (const Duration bound = BoundCommonDelay(delays); bound < lead_delay.delay)
+  if (const Duration bound = BoundCommonDelay(delays, &HostDelay::delay); bound < lead_delay.delay)
     lead_delay = {.delay = bound, .handler_time = std::min(lead_delay.handler_time, bound)};
+  const Duration remote_bound = BoundCommonDelay(delays, &HostDelay::GetRemoteDelay);
+  lead_delay.lead_time = std::max(lead_delay.delay - remote_bound, Duration::zero());
   RecordDelays(query, lead_delay, delays);
+}
+
+void LoadShedder::RecordCall(const CallSample& call) {
+  if (!services_.options.is_shedding_enabled) return;
+  const Time now = services_.now;
+  const ThresholdScope scope{call.uid, call.service, HostRole::kParticipant,
+                             services_.options.host};
+  const OverloadController* known = table_.Find(scope);
+  CallLoadMonitor& monitor = FindOrCreate(served_services_, ServiceId(call.uid, call.service));
+  if (const auto updated =
+          monitor.AddCall(now, call, cpu_.GetLoadedTime(),
+                          known != nullptr && known->IsShedding(now) ? known : nullptr)) {
+    table_.Publish(scope, *updated);
+  }
+  // An expired call has no reply that could carry the threshold.
+  if (call.time.has_expired) table_.SendUpdate(call.lead);
 }
 
 void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
   Service* service = EndQuery(query);
   if (service == nullptr) return;
-  service->demoted_share += (1 - service->demoted_share) / kOverloadTuning.demoted_count_window;
+  service->demoted_share += (1 - service->demoted_share) / kOverloadTuning.count_window;
   const bool is_same_host = std::exchange(service->demoting_host, demoting_host) == demoting_host &&
                             demoting_host != services_.options.host;
   service->same_host_demotion_count = is_same_host ? service->same_host_demotion_count + 1 : 0;
@@ -249,7 +274,12 @@ void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
       query.FindHostThreshold(demoting_host) == kNoThreshold) {
     return;
   }
-  const HostDelay delay{demoting_host, query.timeout, /*has_expired=*/true};
+  const bool is_own_victim =
+      query.service != kStoredService && demoting_host == services_.options.host;
+  const HostDelay delay{.host = demoting_host,
+                        .delay = query.timeout,
+                        .has_expired = true,
+                        .lead_time = is_own_victim ? query.timeout : Duration{}};
   AddSamples(query, *service, service->HasOneDemotingHost() ? std::nullopt : std::optional(delay),
              std::span(&delay, 1));
 }
@@ -270,7 +300,7 @@ void LoadShedder::AddSamples(const Query& query, Service& service,
     sample.delay = lead_delay->delay;
     sample.has_expired = lead_delay->has_expired;
     sample.handler_time = lead_delay->handler_time;
-    AddLeadSample(id, service, sample, load);
+    AddLeadSample(id, service, sample, lead_delay->lead_time, load);
   }
   AddHostSamples(query, service, sample, load, delays);
   if (!delays.empty()) table_.SendUpdate(std::ranges::min(delays, {}, &HostDelay::delay).host);
@@ -290,7 +320,7 @@ void LoadShedder::AddHostSamples(const Query& query, const Service& service, Del
     return ThresholdScope{query.uid, query.service, HostRole::kParticipant, delay.host};
   };
   const auto add_sample = [&](OverloadController controller, const HostDelay& delay) {
-    sample.delay = delay.delay;
+    sample.delay = delay.GetRemoteDelay();
     sample.has_expired = delay.has_expired;
     sample.handler_time = delay.handler_time;
     sample.threshold = query.FindHostThreshold(delay.host);
@@ -300,7 +330,7 @@ void LoadShedder::AddHostSamples(const Query& query, const Service& service, Del
   const HostDelay* suspect = nullptr;
   for (const HostDelay& delay : delays) {
     if (const OverloadController* known = table_.Find(get_scope(delay))) {
-      add_sample(*known, delay);
+      if (!table_.HasSpareCapacity(get_scope(delay), query.start_time)) add_sample(*known, delay);
     } else if (delay.delay > max_delay && delay.host != services_.options.host) {
       suspect = &delay;
       max_delay = delay.delay;

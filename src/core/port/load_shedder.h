@@ -8,7 +8,8 @@
 // A controller applies to one user and one service. The lead's controller gets only a delay that
 // most hosts of a query show, so it reacts if the lead or the whole service is late. Leads with few
 // queries also share one. A host that is later than that gets its own controller, which affects
-// only the queries that have no way around that host. See journal/admission.md.
+// only the queries that have no way around that host. That host starts it, or a lead that calls it
+// often. See journal/admission.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,6 +17,8 @@
 #include <deque>
 
 #include "base/admission_limits.h"
+#include "core/port/call_load_monitor.h"
+#include "core/port/cpu_meter.h"
 #include "core/port/overload_tuning.h"
 #include "core/port/threshold_table.h"
 
@@ -51,17 +54,20 @@ struct Query {
 
 // How long a query waited for one host, less any wait that a plan chose.
 struct HostDelay {
+  [[nodiscard]] Duration GetRemoteDelay() const { return delay - std::min(lead_time, delay); }
+
   HostId host = kUnknownHost;
   Duration delay{};
   // See DelaySample for these two.
   bool has_expired = false;
   Duration handler_time{};
+  Duration lead_time{};  // The part of `delay` that passed in the lead's socket or its caller.
 };
 
 class LoadShedder {
  public:
-  LoadShedder(const NodeServices& services, Transmitter& transmitter)
-      : services_(services), table_(services, transmitter) {}
+  LoadShedder(const NodeServices& services, Transmitter& transmitter, const CpuMeter& cpu)
+      : services_(services), cpu_(cpu), table_(services, transmitter) {}
 
   // Call once for each query that this host leads. Returns the cause if this host sheds it.
   std::optional<DemotionCause> CheckQuery(Query& query);
@@ -87,6 +93,9 @@ class LoadShedder {
   // Or this, if a plan demoted it and it missed.
   void RecordDemotedMiss(const Query& query, HostId demoting_host);
 
+  // The host of a call calls this when the call is answered or expires.
+  void RecordCall(const CallSample& call);
+
   void HandleThreshold(HostId peer, const ThresholdFrame& frame) {
     frame_time_ = services_.now;
     table_.HandleFrame(peer, frame);
@@ -110,14 +119,13 @@ class LoadShedder {
     }
     // The demotions are then that host's overload, and not the lead's.
     [[nodiscard]] bool HasOneDemotingHost() const {
-      return static_cast<double>(same_host_demotion_count) >=
-             kOverloadTuning.demoted_count_window / 2;
+      return static_cast<double>(same_host_demotion_count) >= kOverloadTuning.count_window / 2;
     }
 
     OverloadController controller;
     std::shared_ptr<const void> token = std::make_shared<char>();
     std::shared_ptr<const void> planned_token = std::make_shared<char>();
-    double max_rank_bound = std::numeric_limits<double>::lowest();  // Shed queries count too.
+    MaxRank max_rank;  // Shed queries count too.
     double sampled_running_count = 0;
     // These wait for their caller, which is `callback_delay` behind, so they count as running.
     std::deque<EndedQuery> ended_queries;
@@ -127,7 +135,6 @@ class LoadShedder {
     uint64_t same_host_demotion_count = 0;
     // The latest samples of two different hosts, newest first.
     std::array<std::optional<HostDelay>, 2> slowest_delays;
-    Time query_time;
     Time end_time;              // Of the last query that ended.
     Time idle_time;             // When a query last found no planned one running.
     bool is_following = false;  // The overload of other leads is this one's too.
@@ -149,13 +156,15 @@ class LoadShedder {
   void AddHostSamples(const Query& query, const Service& service, DelaySample sample,
                       const LeadLoad& load, std::span<const HostDelay> delays);
   void CheckStall(ServiceId id, Service& service, const Query& query);
-  void AddLeadSample(ServiceId id, Service& service, const DelaySample& sample,
+  void AddLeadSample(ServiceId id, Service& service, const DelaySample& sample, Duration lead_time,
                      const LeadLoad& load);
 
   const NodeServices& services_;
+  const CpuMeter& cpu_;
   Time frame_time_;  // Of the last ThresholdFrame.
   ThresholdTable table_;
   absl::flat_hash_map<ServiceId, Service> led_services_;
+  absl::flat_hash_map<ServiceId, CallLoadMonitor> served_services_;
 };
 
 }  // namespace coflow

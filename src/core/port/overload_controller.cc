@@ -43,6 +43,11 @@ double ComputeQueueingShare(Duration delay, Duration baseline, Duration timeout)
 
 }  // namespace
 
+void MaxRank::Add(Time now, double rank_bound) {
+  const Duration elapsed = now - std::exchange(time, now);
+  value = std::max(rank_bound, value - std::abs(1.0 * elapsed / kOverloadTuning.rank_decay_time));
+}
+
 double LeadLoad::ComputeGrowth() const {
   return (running_count + kOverloadTuning.prior_running_count) /
          (sampled_running_count + kOverloadTuning.prior_running_count);
@@ -64,9 +69,9 @@ double OverloadController::ComputeQueueing(Duration delay) const {
   return ComputeQueueingShare(delay, baseline_, timeout_);
 }
 
-bool OverloadController::IsStale(Time now) const {
-  return now > update_time_ + std::max(kOverloadTuning.min_lifetime,
-                                       Scale(timeout_, kOverloadTuning.lifetime));
+Time OverloadController::GetExpiry() const {
+  return update_time_ +
+         std::max(kOverloadTuning.min_lifetime, Scale(timeout_, kOverloadTuning.lifetime));
 }
 
 bool OverloadController::IsActive(Time now) const {
@@ -107,6 +112,8 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
     threshold_.reset();
     baseline_ = std::max(baseline_,
                          std::min(sample.handler_time, Scale(sample.timeout, tuning.max_baseline)));
+    standing_delay_ = std::min(standing_delay_, baseline_);
+    expired_share_ = 0;
   }
   const Duration interval = now - std::exchange(update_time_, now);
   const double elapsed = 1.0 * interval / GetTimeUnit();

@@ -35,6 +35,14 @@ struct DelaySample {
   Duration total_time{};  // From its start to its end, including the waits that plans chose.
 };
 
+// The highest recent SheddingRank::upper_bound, as a plain logarithm.
+struct MaxRank {
+  void Add(Time now, double rank_bound);
+
+  double value = std::numeric_limits<double>::lowest();
+  Time time;
+};
+
 // What a lead knows about its own queries of the service.
 struct LeadLoad {
   // A sample shows a queue only after passing it. This factor is how the queue has grown since.
@@ -69,20 +77,20 @@ class OverloadController {
   [[nodiscard]] bool IsShedding(Time now) const { return threshold_ && !IsStale(now); }
   // It sheds, or a few more slow samples would make it shed.
   [[nodiscard]] bool IsActive(Time now) const;
-  // The same, and a query has just expired in its queue.
-  [[nodiscard]] bool IsSuspect(Time now) const {
-    return expired_share_ > 0 && HasQueue() && now < update_time_ + GetTimeUnit();
-  }
+  // Without another sample, its threshold and its evidence end at this time.
+  [[nodiscard]] Time GetExpiry() const;
   [[nodiscard]] Time GetUpdateTime() const { return update_time_; }
   [[nodiscard]] Duration GetStandingDelay() const { return standing_delay_; }
   [[nodiscard]] Duration GetBaseline() const { return baseline_; }
+  // See OverloadTuning.
+  [[nodiscard]] double ComputeQueueing(Duration delay) const;
+  [[nodiscard]] double GetRunningCount() const { return running_count_; }
   [[nodiscard]] Duration GetTimeout() const { return timeout_; }
   // The unit of the plain times in OverloadTuning.
   [[nodiscard]] Duration GetTimeUnit() const;
 
  private:
-  [[nodiscard]] bool IsStale(Time now) const;
-  [[nodiscard]] double ComputeQueueing(Duration delay) const;
+  [[nodiscard]] bool IsStale(Time now) const { return now > GetExpiry(); }
   [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
   void Initialize(Time now, const DelaySample& sample);
   void UpdateStandingDelay(Duration interval, const DelaySample& sample, const LeadLoad& load);

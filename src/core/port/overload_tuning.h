@@ -14,6 +14,8 @@ struct OverloadTuning {
   Duration min_time_unit = 50ms;
   // The largest weight of one sample in a moving average.
   double max_sample_weight = 0.2;
+  // An average over queries or calls spans this many.
+  double count_window = 32;
 
   // The slowest of many equally loaded hosts waits at most this many times as long as the median.
   double tail_factor = 3;
@@ -43,7 +45,6 @@ struct OverloadTuning {
   double stall_growth = 3;
   // Above this share of demoted misses, the plans waste more on their victims than shedding would.
   double max_demoted_share = 0.6;
-  double demoted_count_window = 32;
   double demoted_time_window = 4;
 
   // The queueing that the user with the largest share is held to, and one with no share.

@@ -8,7 +8,7 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
       peers_(peers),
       policy_(policy),
       meters_(services, transmitter, peers),
-      shedder_(services, transmitter),
+      shedder_(services, transmitter, meters_.cpu),
       ingress_(services, transmitter, policy, meters_),
       egress_(services, transmitter, policy, meters_) {
   transmitter.SetPiggybackRefresh([this] { shedder_.Poll(); });

@@ -8,20 +8,29 @@ constexpr Duration kThresholdInterval = 5ms;
 constexpr Duration kThresholdHopAge = 3ms;
 constexpr int kReportsPerTimeout = 4;
 constexpr size_t kMaxThresholdCount = 4096;
-// A datagram carries this many states about its sender, and as many thresholds and suspects
-// among the other hosts.
+// A datagram carries this many states about its sender, and as many about other hosts.
 constexpr size_t kMaxCarriedCount = 2;
 
 }  // namespace
 
-ThresholdTable::Entry* ThresholdTable::FindOrCreateEntry(const ThresholdScope& scope) {
-  return entries_.size() < kMaxThresholdCount || entries_.contains(scope) ? &entries_[scope]
-                                                                          : nullptr;
+void ThresholdTable::Store(const ThresholdScope& scope, const OverloadController& controller,
+                           HostId author) {
+  if (entries_.size() >= kMaxThresholdCount && !entries_.contains(scope)) return;
+  Entry& entry = entries_[scope];
+  entry.controller = controller;
+  entry.author = author;
+  if (controller.IsShedding(services_.now)) entry.threshold_expiry = controller.GetExpiry();
 }
 
 const OverloadController* ThresholdTable::Find(const ThresholdScope& scope) const {
   const auto found = entries_.find(scope);
   return found == entries_.end() ? nullptr : &found->second.controller;
+}
+
+bool ThresholdTable::HasSpareCapacity(const ThresholdScope& scope, Time time) const {
+  const auto& [controller, author, threshold_expiry] = entries_.at(scope);
+  return author == scope.host && !controller.HasQueue() &&
+         controller.GetUpdateTime() > time - controller.GetTimeUnit();
 }
 
 void ThresholdTable::HandleFrame(HostId peer, const ThresholdFrame& frame) {
@@ -37,28 +46,26 @@ void ThresholdTable::HandleFrame(HostId peer, const ThresholdFrame& frame) {
 
 void ThresholdTable::MergeFrame(const ThresholdScope& scope, const ThresholdFrame& frame) {
   const Time now = services_.now;
-  const Time update_time = now - frame.age_ms * 1ms - services_.socket_delay;
-  Entry* entry = FindOrCreateEntry(scope);
-  if (entry == nullptr) return;
-  // The author of a state without a threshold may not have heard of the overload yet.
-  const bool is_shedding = entry->controller.IsShedding(now);
-  if (frame.state.threshold.has_value() == is_shedding
-          ? update_time <= entry->controller.GetUpdateTime()
-          : is_shedding) {
-    return;
-  }
-  entry->controller.SetState(frame.state, update_time);
-  entry->author = frame.author;
+  OverloadController heard;
+  heard.SetState(frame.state, now - frame.age_ms * 1ms - services_.socket_delay);
+  const OverloadController* known = Find(scope);
+  // Release 0.6.0 also sends its evidence for a threshold, which must not end one.
+  const bool is_accepted =
+      known != nullptr && known->IsShedding(now)
+          ? heard.GetUpdateTime() > known->GetUpdateTime() &&
+                (heard.IsShedding(now) || !heard.HasQueue())
+          : heard.IsShedding(now) && (known == nullptr || known->HasQueue() ||
+                                      heard.GetUpdateTime() > known->GetUpdateTime());
+  if (is_accepted) Store(scope, heard, frame.author);
 }
 
 void ThresholdTable::Publish(const ThresholdScope& scope, const OverloadController& controller) {
-  Entry* entry = FindOrCreateEntry(scope);
-  if (entry == nullptr) return;
-  entry->controller = controller;
-  entry->author = services_.options.host;
-  const bool is_shared = scope.host != services_.options.host;
-  if (is_shared && (controller.IsShedding(services_.now) || controller.IsSuspect(services_.now)))
+  const HostId self = services_.options.host;
+  Store(scope, controller, self);
+  if (ThresholdScope{scope.uid, scope.service, HostRole::kLead, self} != scope &&
+      controller.IsShedding(services_.now) && entries_.contains(scope)) {
     unsent_scope_ = scope;
+  }
 }
 
 void ThresholdTable::SendUpdate(HostId peer) {
@@ -84,26 +91,23 @@ void ThresholdTable::Poll() {
   if (entries_.empty() || now < poll_time_ + kThresholdInterval) return;
   unsent_scope_.reset();
   shares_.Decay(now - std::exchange(poll_time_, now));
-  absl::erase_if(entries_, [&](const auto& pair) { return !pair.second.controller.IsActive(now); });
+  absl::erase_if(entries_, [&](const auto& pair) {
+    return now > pair.second.threshold_expiry && !pair.second.controller.IsActive(now);
+  });
   std::vector<ThresholdScope> own_scopes;
   std::vector<ThresholdScope> other_scopes;
-  std::vector<ThresholdScope> suspect_scopes;
   for (const auto& [scope, entry] : entries_) {
+    if (now > entry.threshold_expiry) continue;
     if (scope.host == services_.options.host) {
       own_scopes.push_back(scope);
-    } else if (entry.controller.IsShedding(now) &&
-               (scope.role != HostRole::kLead || scope.host == kUnknownHost ||
-                shares_.ComputeLocalShare(scope.uid))) {
+    } else if (scope.role != HostRole::kLead || scope.host == kUnknownHost ||
+               shares_.ComputeLocalShare(scope.uid)) {
       // The state of one lead is returned only for its `user_share`.
       other_scopes.push_back(scope);
-    } else if (scope.role == HostRole::kParticipant && entry.controller.IsSuspect(now)) {
-      // One lead seldom calls a host often enough to find its overload, so the next continues.
-      suspect_scopes.push_back(scope);
     }
   }
   std::vector<std::byte> frames;
-  for (const auto& scopes :
-       {std::span(own_scopes), std::span(other_scopes), std::span(suspect_scopes)}) {
+  for (const auto& scopes : {std::span(own_scopes), std::span(other_scopes)}) {
     for (size_t index = 0; index < std::min(scopes.size(), kMaxCarriedCount); ++index) {
       const ThresholdScope& scope = scopes[(rotation_index_ + index) % scopes.size()];
       EncodeFrame(frames, MakeFrame(scope, entries_.at(scope)));

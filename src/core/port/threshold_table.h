@@ -3,6 +3,9 @@
 // Their states ride on datagrams that are sent anyway, and the most recently updated state of a
 // scope wins. Two given hosts seldom exchange a datagram, so each host also passes on the
 // thresholds of others.
+//
+// Only thresholds and their ends are passed on, and no evidence for one. Among thousands of leads,
+// some always see a few slow samples in a row.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -30,6 +33,8 @@ class ThresholdTable {
   [[nodiscard]] bool IsEmpty() const { return entries_.empty(); }
   // The pointer is valid until the next call of another method.
   [[nodiscard]] const OverloadController* Find(const ThresholdScope& scope) const;
+  // Whether the host of `scope` has raised its threshold itself, at `time` or a time unit earlier.
+  [[nodiscard]] bool HasSpareCapacity(const ThresholdScope& scope, Time time) const;
   // Calls `visit` with each host and controller whose scope differs from `scope` only in the host.
   template <typename Visitor>
   void VisitHosts(const ThresholdScope& scope, Visitor visit) const {
@@ -45,11 +50,13 @@ class ThresholdTable {
  private:
   struct Entry {
     OverloadController controller;
-    HostId author = kUnknownHost;  // The lead that last updated it.
+    HostId author = kUnknownHost;  // The host that last updated it.
+    // Until then other hosts may hold its last threshold, and need its state.
+    Time threshold_expiry = Time::min();
   };
 
-  // Null if the table is full.
-  Entry* FindOrCreateEntry(const ThresholdScope& scope);
+  // Does nothing if the table is full.
+  void Store(const ThresholdScope& scope, const OverloadController& controller, HostId author);
   void MergeFrame(const ThresholdScope& scope, const ThresholdFrame& frame);
   [[nodiscard]] ThresholdFrame MakeFrame(const ThresholdScope& scope, const Entry& entry) const;
 
