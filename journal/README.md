@@ -82,7 +82,8 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Manifests, statuses and releases at witnesses](witnessed-manifests.md)
 - [Changing the witnesses of an absent owner](witness-changes.md)
 - [Directories vote, and nothing waives a vote](directory-votes.md)
-- [Recorded registrars](registrars.md)
+- [Recorded registrars, and the recovery id](registrars.md)
+- [Witness traffic during a long partition](partition-traffic.md)
 - [Voters in distinct racks and zones](voter-placement.md)
 - [What `recover` does to coflows](recovered-coflows.md)
 - [Erasure needs evidence](erasure-evidence.md)

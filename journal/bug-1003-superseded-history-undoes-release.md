@@ -1,6 +1,6 @@
 # K1003: After a `recover` and a lost disk, hosts that return with the old history undo a release
 
-Status: partly fixed
+Status: fixed
 Severity: wrong answer
 
 **Found by** the [check with an operator](operator-check.md). Release 0.6.0 has no `recover`; it undoes releases in the similar cases of K2 and K903.
@@ -20,10 +20,7 @@ hosts and their disks stay the same. In the third order no host has any evidence
 **Fix.** The set records the [registrars](registrars.md) with their directories, so neither the cluster file nor an emptied disk changes who must respond. In the first order `recover` now refuses.
 The others end in `unavailable`, which names the missing hosts and `coflow recover`. The same holds if the old voters were only partitioned.
 
-**What remains.** A `recover` that lacks half of the registrars needs them in `removed_host_ids`, and its error says to erase their directories before they start again. If they return with them, the `Read` still fails
-provided that they were really down and the recovery lacked only one registrar, as in the first order. Otherwise no responding host may have any evidence, and the release is undone.
-On six real daemons, four were stopped or partitioned, and removed for the `recover`. After the release, host 0 lost its disk, the sixth host stopped, and the four returned. In both cases `Read` delivered the flow as `complete`.
-No disk was rolled back, so this is not the fault model's exception. Emptying the directories of removed hosts before they return avoids it.
+That fix still counted the hosts in `removed_host_ids` as told. On six real daemons, four were stopped or partitioned, and removed for the `recover`. After the release, host 0 lost its disk, the sixth host stopped,
+and the four returned. `Read` delivered the flow as `complete`. Removed hosts now count for nothing, and such a recovery needs a [`recovery_id`](registrars.md#the-recovery-id) in the cluster file.
 
-**Tests.** `SupersededHistoryTest`. Script: `history/superseded_history_undoes_release`, which runs the three orders with voters that are down and with partitioned ones.
-`history/removed_hosts_undo_release` shows what remains, and is expected to fail.
+**Tests.** `SupersededHistoryTest`. Scripts: `history/superseded_history_undoes_release`, which runs the three orders with voters that are down and with partitioned ones, and `history/removed_hosts_undo_release`.

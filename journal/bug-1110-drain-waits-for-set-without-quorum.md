@@ -1,6 +1,6 @@
 # K1110: A drain waits for another host's witness set, and does not name its missing hosts
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the [simulation of 2,000 hosts](voter-placement.md).
@@ -10,6 +10,6 @@ that the host is still a witness. Nothing is lost. A drain that starts within `h
 
 **Cause.** Only a change of that set can remove the draining host, and its deputy has no quorum. The deputy's diagnosis does not reach the drain.
 
-**Remedy.** Start the hosts that are down.
+**Fix.** Once the draining host's deputy has lacked a quorum for four ticks, the drain exits with 8, and names that host and its missing voters. The wait for the takeover remains.
 
-**Tests.** Script: `history/drain_waits_for_set_without_quorum`, expected to fail.
+**Tests.** `DrainedWitnessTest.DrainNamesTheMissingVotersOfASilentHost`. Script: `history/drain_waits_for_set_without_quorum`.

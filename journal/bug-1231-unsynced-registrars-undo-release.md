@@ -3,7 +3,7 @@
 Status: fixed
 Severity: wrong answer
 
-**Found by** reading the design of the [registrars](registrars.md#what-remains), and reproduced on real daemons by a model-run review.
+**Found by** reading the design of the [registrars](registrars.md), and reproduced on real daemons by a model-run review.
 
 **Symptom.** Host 0 has one history on hosts 1 to 3, and after a wrong cluster file a second on hosts 4 to 6. Hosts 1 to 3 respond to the search of `coflow recover`, and are partitioned a second later.
 The command succeeds, and a job releases a flow of the first history. Host 0 loses its disk, and only hosts 1 to 3 respond. `Read` delivers the released flow with the status `complete`.

@@ -1,6 +1,6 @@
 # K793: A second daemon with a host's id is not reported in an idle cluster
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run tests, as a lead.
@@ -9,7 +9,6 @@ Severity: other
 
 **Cause.** Peers take the second daemon for a restart, and notice the first only when it sends again.
 
-**Why it is not fixed.** In an attempt, each peer sent one Ping to an incarnation that had been replaced from an unlisted address, and reported its Pong.
-The script and its control then held. That change to the handshake has not had the full test suite or an independent test, so it is not included.
+**Fix.** A daemon without facts now sends heartbeats to its voters too, every nine ticks, so they notice the first daemon within about 9 s. One without a data directory sends none, and is still reported only when it runs a job.
 
-**Tests.** `operations/idle_duplicate_host_passes_doctor`, expected to fail.
+**Tests.** `operations/idle_duplicate_host_passes_doctor`.

@@ -115,4 +115,11 @@ unless the operator is one that acts early. The restart does hide a defect: in a
 
 ## Not reviewed
 
-The two cases of `ConvergenceTest` with an outage of 60 s run unchanged in `make test`, but no longer under the sanitizers, where they had not ended after four minutes. The [open problems](open-problems.md#witnesses-and-the-checker) have the slowdown.
+| Test | Change |
+|---|---|
+| `ScenarioTest::RecoverHistory`, the simulated operator, and the scripts' `recover` steps | They set the `recovery_id` that the error requests, and repeat the command. Tests of a refusal call `RunRecoverCommand` |
+| `SupersededHistoryTest`, `history/superseded_history_undoes_release` | The refusal names `recovery_id` instead of `removed_host_ids`. They assert which recoveries need one, and the partitioned cases no longer end at the refusal |
+| `NewDirectoryNeedsThreeOfFourRegistrarsThatHaveRestarted` | It expects the flow at once, where the deleted margin gave an error first |
+| `HostThatHasResumedASupersededHistoryUndoesNoRelease` | It deletes the `recovery_id`, since the host would otherwise not resume that history |
+| `RecoverResumesAHostThatInitRefuses`, the Python test of `/health` | The first sets the requested id. The second restarts the third host with a new directory, so that it needs none |
+| `DiskHistory` | A receiver has also lost its history if its cluster file omitted every disk that had one, and it has not resumed any of them. Seed 904072 of `durability` has that after the loss of all three disks, also before the `recovery_id`. The reads fail with `outcome_unknown`, and the bytes must still be on a disk |

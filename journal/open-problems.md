@@ -24,13 +24,10 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - **The full campaign last ran at commit 6947e8a0,** before the placement by racks, the fixes of its own failures and the new data path; see [the counts](../docs/promise-checks.md#results).
   The simulator excuses `data_loss` under a wrong `removed_host_ids` if no listed host has a copy.
 - All of `tests/reproductions` last ran at commit 2195cb4b, on an overloaded machine. Six scripts failed there that are no known issues, and 0.6.0 behaved alike in paired runs of five.
-  When starved, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2 to 5 times as much as 0.6.0. K793's script held once.
+  When starved, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2 to 5 times as much as 0.6.0.
 - **The [check with an operator](operator-check.md) passed only 15 of 24 runs,** at a load average of 80 to 130 and before the placement by racks. None had a wrong answer or erased a last copy. Repeat it on a quiet machine.
   Three runs on loaded machines have had undiagnosed priority splits of 0.4 to 0.5 s.
 - A drain that starts as a tenth of the fleet fails ends within 10 s on only half of the hosts, and `init` is refused if 8,000 of 10,000 listed hosts have never run; see [voter-placement.md](voter-placement.md).
-- **A long partition of half of a fleet causes much more work than in 0.6.0.** `ConvergenceTest` with 401 hosts and an outage of 60 s takes 55 to 72 s, against 3 s, and no longer runs under the sanitizers. With 10 s it takes under 3 s.
-  The likely cause is that the hash order puts half of every host's voters behind the partition, so that deputies start on both sides. The profile shows Pings and witness queries, but the traffic has not been counted.
-  Slower queries of silent hosts by deputies gave 35 s in one run, and ending their search at 26 silent hosts over 30 s. Neither was kept.
 - Clusters of up to eight unlabelled hosts, and the scenario tests, keep the id order of voters.
 - On a new directory that has caught up, `recover` can ask for a restart with a message that wrongly says that other hosts have later facts.
 - A refused directory of 0.3.0 has been raised to format 6 by then, so only `coflow orphans export` reads it.
@@ -42,8 +39,9 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - The [directory id](directory-id.md) is untested on NFS, ZFS, F2FS and FUSE.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Listing the lost hosts in `removed_host_ids` ends that.
-- A duplicate host id is reported only once the replaced daemon sends a datagram. If it has never had a fact and runs no job, it sends none, so no counter
+- A duplicate host id is reported only once the replaced daemon sends a datagram. One that has no data directory and runs no job sends none, so no counter
   moves and `doctor` passes. The other hosts then see only a restart at a new address.
+- A drain names the missing voters of a silent host, but not those of a running one that has lost its quorum.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 

@@ -28,7 +28,8 @@ DiskHistory::DiskHistory(SimulatedCluster& cluster, std::function<void(std::stri
 }
 
 DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
-  Checkpoint& checkpoint = checkpoints_.emplace_back(Checkpoint{cluster_.GetTime()});
+  Checkpoint& checkpoint = checkpoints_.emplace_back(
+      Checkpoint{.time = cluster_.GetTime(), .omitted_hosts = omitted_hosts_});
   for (size_t index = 0; index < cluster_.GetOptions().host_count; ++index) {
     const auto host = static_cast<HostId>(index);
     checkpoint.disks.push_back(
@@ -49,6 +50,11 @@ void DiskHistory::HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot 
 // The last copy that a disk fault has left can be one that a repair has not yet synced.
 void DiskHistory::HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) {
   if (HasDiskFault()) AddCheckpoint().damaged_disk = Disk{host, std::move(old_disk)};
+}
+
+void DiskHistory::RecordOmission(HostId host, const std::vector<HostId>& omitted_hosts) {
+  omitted_hosts_[host] = omitted_hosts;
+  if (!omitted_hosts.empty() && HasDiskFault(host)) AddCheckpoint();
 }
 
 size_t DiskHistory::StartRecovery(HostId host, Time stall_time) {
@@ -169,7 +175,26 @@ bool DiskHistory::HasRecovered(HostId host, Time start_time, Time end_time) cons
   });
 }
 
-// A host starts a new history by the operator's command, or by itself once no disk has its set.
+bool DiskHistory::HasOmittedHistory(HostId host, Checkpoint& checkpoint,
+                                    Checkpoint& last_checkpoint) {
+  const std::vector<HostId>& omitted_hosts = checkpoint.omitted_hosts[host];
+  if (omitted_hosts.empty()) return false;
+  bool has_history = false;
+  for (Disk& disk : checkpoint.disks) {
+    for (const auto& history : disk.GetContents().histories) {
+      if (history.first != host) continue;
+      if (std::ranges::count(omitted_hosts, disk.host) == 0 ||
+          last_checkpoint.disks[host].GetContents().histories.contains(history)) {
+        return false;
+      }
+      has_history = true;
+    }
+  }
+  return has_history;
+}
+
+// A host starts a new history by the operator's command, or by itself once no listed host has its
+// set.
 bool DiskHistory::HasLostHistory(HostId host, const FailedFlowRead& read) {
   const auto destroys_history = [&](Checkpoint& checkpoint) {
     return checkpoint.damaged_disk &&
@@ -182,8 +207,12 @@ bool DiskHistory::HasLostHistory(HostId host, const FailedFlowRead& read) {
                                         !FindOnDisks(checkpoint, has_history).is_after_fault;
                                });
   };
+  const Checkpoints checkpoints = ListCheckpoints(read.coflow_start_time, read.time);
   return HasRecovered(host, read.coflow_start_time, read.time) ||
-         std::ranges::any_of(ListCheckpoints(read.coflow_start_time, read.time), destroys_history);
+         std::ranges::any_of(checkpoints, [&](Checkpoint& checkpoint) {
+           return destroys_history(checkpoint) ||
+                  HasOmittedHistory(host, checkpoint, checkpoints.back());
+         });
 }
 
 ReadFailureCause DiskHistory::FindCause(const FailedFlowRead& read) {

@@ -30,6 +30,8 @@ class DiskHistory final : private DiskObserver {
                        std::function<void(std::string_view)> log = nullptr);
 
   void RecordFailedRead();
+  // From now on, the cluster file of `host` omits exactly `omitted_hosts`.
+  void RecordOmission(HostId host, const std::vector<HostId>& omitted_hosts);
   // The operator has asked `host`, which has lacked a quorum since `stall_time`, to start a
   // history. Returns the index for FinishRecovery.
   size_t StartRecovery(HostId host, Time stall_time);
@@ -61,6 +63,7 @@ class DiskHistory final : private DiskObserver {
     std::optional<Disk> damaged_disk;  // The disk that the fault has changed, as it was before.
     bool is_undeclared_rollback = false;
     bool is_redundant = false;  // It serves only the reads that have failed at its time.
+    std::map<HostId, std::vector<HostId>> omitted_hosts;  // By each host's cluster file.
   };
   struct Recovery {
     HostId host = 0;
@@ -91,6 +94,10 @@ class DiskHistory final : private DiskObserver {
   [[nodiscard]] std::optional<ReadFailureCause> FindLossOfBytes(const FailedFlowRead& read);
   void LogHolders(const CopyId& attempt, const Checkpoints& checkpoints) const;
   [[nodiscard]] bool AwaitsRecovery(HostId host, Time time) const;
+  // Whether only hosts that the cluster file of `host` omits have one of its histories at
+  // `checkpoint`, and its disk has none of those at `last_checkpoint`.
+  [[nodiscard]] static bool HasOmittedHistory(HostId host, Checkpoint& checkpoint,
+                                              Checkpoint& last_checkpoint);
   [[nodiscard]] bool HasLostHistory(HostId host, const FailedFlowRead& read);
 
   SimulatedCluster& cluster_;
@@ -98,6 +105,7 @@ class DiskHistory final : private DiskObserver {
   std::vector<Checkpoint> checkpoints_;
   Time next_checkpoint_time_;  // An earlier one for a failed read is redundant.
   std::vector<Recovery> recoveries_;
+  std::map<HostId, std::vector<HostId>> omitted_hosts_;       // See RecordOmission.
   std::map<HostId, std::vector<CopyId>> handed_over_copies_;  // Since the disk was replaced.
   std::multiset<HostId> replaced_disks_;                      // Once for each fault.
 };

@@ -185,6 +185,7 @@ class DurabilityRun final : private AuditedRun {
       Log(fmt::format("the cluster file of host {} {} [{}]", id,
                       is_declared ? "declares as removed" : "omits", fmt::join(hosts, ", ")));
       cluster_.OmitMembersAt(id, hosts, is_declared);
+      disks_.RecordOmission(id, hosts);
     } else if (kind == 18 && host.IsRunning()) {
       Log(fmt::format("the disk of host {} fails until its restart", id));
       host.GetFileSystem().FailAfterOperations(0);
@@ -235,6 +236,7 @@ class DurabilityRun final : private AuditedRun {
     cluster_.GetFabric().HealPartitions();
     for (const HostId id : members_) {
       cluster_.OmitMembersAt(id, {});
+      disks_.RecordOmission(id, {});
       cluster_.RunFor(ToDuration(sampler_.DrawLogUniform(1e-3, 10)));
       StartHost(id);
       cluster_.GetHost(id).SetDraining(false);

@@ -127,7 +127,8 @@ class DrainCommand final : public RackCommand {
         "running calls, gathers, coflows and Sends have ended, every flow that the host received\n"
         "is released, and other hosts have taken over its second copies and its witness role.\n"
         "The host can then be removed. The exit status is 11 if work remains at the timeout,\n"
-        "and 8 at once if another host would be left without a witness.\n"
+        "and 8 at once if another host would be left without a witness, or lacks the quorum to\n"
+        "replace this one.\n"
         "Needs root or the daemon's user.");
   }
 

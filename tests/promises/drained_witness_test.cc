@@ -90,6 +90,21 @@ TEST_F(DrainedWitnessTest, UndrainAfterTheLossOfTheOtherWitnessNeedsRecovery) {
   EXPECT_TRUE(IsReadable(coflow));
 }
 
+// K1110.
+TEST_F(DrainedWitnessTest, DrainNamesTheMissingVotersOfASilentHost) {
+  StartCluster(8);
+  for (const HostId host : {0, 1, 2}) GetHost(host).Kill();
+  GetHost(3).SetDraining(true);
+  const auto get_error = [&] { return GetHost(3).GetNode().GetDrainError(); };
+  cluster->RunFor(cluster->GetOptions().node.host_loss_timeout);
+  EXPECT_THAT(get_error().value_or(Error{}).message,
+              testing::HasSubstr("without hosts 1, 2; start host 0"));
+  StartHosts({1, 2});
+  cluster->RunFor(cluster->GetOptions().node.host_loss_timeout);
+  EXPECT_EQ(GetHost(3).GetMetrics().witnessed_hosts, 0U);
+  EXPECT_EQ(get_error(), std::nullopt);
+}
+
 // K777.
 TEST_F(DrainedWitnessTest, SecondDrainFails) {
   const Coflow released = StoreCoflow();

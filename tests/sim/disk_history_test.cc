@@ -83,6 +83,19 @@ TEST_F(DiskHistoryTest, HistoryIsLostWithTheLastReplicaOfItsWitnessSet) {
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kLostHistory);
 }
 
+TEST_F(DiskHistoryTest, HistoryIsLostOnceTheClusterFileOmitsItsLastReplica) {
+  const auto owner_disk = GetHost(0).GetFileSystem().TakeSnapshot();
+  for (HostId host = 3; host < 10; ++host) GetHost(host).WipeDisk();
+  GetHost(0).WipeDisk();
+  disks_->RecordOmission(0, {1});
+  EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kNone);
+  disks_->RecordOmission(0, {1, 2});
+  disks_->RecordOmission(0, {});
+  EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kLostHistory);
+  GetHost(0).GetFileSystem().Restore(owner_disk);  // Like a host that has resumed that history.
+  EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kNone);
+}
+
 TEST_F(DiskHistoryTest, UndeclaredRollbackIsExemptOnlyWithASecondDiskFault) {
   GetHost(1).RestoreDisk(backups_[1], RestoreKind::kUndeclaredBlocks);
   EXPECT_FALSE(IsBeyondFaultModel());

@@ -1,5 +1,7 @@
 #include "core/replication/witness.h"
 
+#include <fmt/format.h>
+
 namespace coflow {
 namespace {
 
@@ -107,11 +109,14 @@ bool Witness::IsNeeded(const Replica& replica) const {
          IsWitness(table.GetWitnesses(), services_.options.host);
 }
 
+bool Witness::HasStalledDeputy(const Replica& replica) const {
+  return replica.deputy && services_.now - ConvertTicks(WitnessTicks::kStall) >
+                               replica.deputy->GetWitnessGroup().GetStallTime();
+}
+
 // The other voters have left the cluster too, or a directory has been replaced.
 bool Witness::IsAbandoned(const Replica& replica) const {
-  const bool lacks_quorum = replica.deputy && services_.now - ConvertTicks(WitnessTicks::kStall) >
-                                                  replica.deputy->GetWitnessGroup().GetStallTime();
-  return (lacks_quorum || HasBackup(replica)) &&
+  return (HasStalledDeputy(replica) || HasBackup(replica)) &&
          HasLeftWithoutFlows(*services_.options.membership, replica.owner, replica.table);
 }
 
@@ -429,12 +434,23 @@ void Witness::AnnounceDrain() {
 }
 
 std::optional<Error> Witness::GetDrainError() const {
+  if (!is_draining_) return std::nullopt;
+  const HostId host = services_.options.host;
   for (const auto& [owner, replica] : replicas_) {
-    if (!is_draining_ || !replica.is_irreplaceable) continue;
+    if (replica.is_irreplaceable) {
+      return MakeError(ErrorCode::kConflict,
+                       "host {} is the last witness of host {}; add a host with a data directory, "
+                       "or set allow_single_copy = true",
+                       host, owner)
+          .value();
+    }
+    if (!HasStalledDeputy(replica) || replica.is_replaced || IsAbandoned(replica)) continue;
+    const std::vector<HostId> hosts = replica.deputy->GetWitnessGroup().Diagnose().missing_hosts;
+    if (hosts.empty()) continue;
     return MakeError(ErrorCode::kConflict,
-                     "host {} is the last witness of host {}; add a host with a data directory, or "
-                     "set allow_single_copy = true",
-                     services_.options.host, owner)
+                     "host {0} is a witness of the silent host {1}, whose voters have no quorum to "
+                     "replace it without hosts {2}; start host {1} or those hosts",
+                     host, owner, fmt::join(hosts, ", "))
         .value();
   }
   return std::nullopt;

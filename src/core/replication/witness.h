@@ -43,7 +43,7 @@ class Witness {
   // A draining host asks every coordinator to replace it. Once `is_last_step` has returned true, it
   // also asks those that have no replacement to remove it.
   void SetDraining(bool is_draining, std::function<bool()> is_last_step);
-  // Set while this host drains, if the set of an owner cannot do without it.
+  // Set while this host drains, if the set of an owner cannot do without it, or has no quorum.
   [[nodiscard]] std::optional<Error> GetDrainError() const;
   // Each replica counts as lagging until its coordinator, or a deputy's witnesses, respond again.
   void ConfirmCoordinators();
@@ -114,6 +114,7 @@ class Witness {
   }
   // Whether the owner's facts, its watermark or its quorum depend on this replica.
   [[nodiscard]] bool IsNeeded(const Replica& replica) const;
+  [[nodiscard]] bool HasStalledDeputy(const Replica& replica) const;
   // Whether the owner has left without flows, and its deputy finds no quorum. No gauge counts that.
   [[nodiscard]] bool IsAbandoned(const Replica& replica) const;
   [[nodiscard]] bool ExpectsHeartbeats(const Replica& replica) const {

@@ -185,8 +185,10 @@ void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
          std::max(set.erased_version, GetErasedVersion()),
          set.superseded};
   if (IsOwner()) table_.StoreVote(GetBallot(), set);
-  if (IsOwner() && set.next) {
-    coordination_.log.WaitUntilDurable(0s, [this, version = set.version] {
+  if (IsOwner() && !AreNextRegistrarsRecorded()) {
+    // The registrars usually record the change sooner.
+    const auto sync_delay = HasResponsiveRegistrars() ? kLazySync : 0s;
+    coordination_.log.WaitUntilDurable(sync_delay, [this, version = set.version] {
       durable_joint_version_ = version;
       ScheduleUpdate();
     });

@@ -177,7 +177,7 @@ class WitnessGroup {
   // Counts the registrars that have their recorded directories.
   [[nodiscard]] bool HasRegistrarQuorum(Quorum quorum, const Voters& voters,
                                         LinkPredicate predicate) const;
-  [[nodiscard]] bool CanReplaceRegistrars() const;
+  [[nodiscard]] bool HasResponsiveRegistrars() const;  // More than half of the current ones.
   // Whether a recovery on the owner's directory would learn of the registrars of the next voters.
   [[nodiscard]] bool AreNextRegistrarsRecorded() const;
   [[nodiscard]] bool IsStalled() const;

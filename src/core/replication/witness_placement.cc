@@ -183,7 +183,7 @@ Voters WitnessGroup::ChooseVoters() const {
 
 Registrars WitnessGroup::ChooseRegistrars(const Voters& voters) const {
   const Registrars& recorded = GetWitnessSet().current.registrars;
-  if (!CanReplaceRegistrars()) return recorded;
+  if (!IsOwner() && !HasResponsiveRegistrars()) return recorded;
   Registrars registrars;
   std::vector<HostId> hosts = ListVoters(voters);
   const size_t voter_count = hosts.size();

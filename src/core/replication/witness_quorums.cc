@@ -196,9 +196,9 @@ bool WitnessGroup::HasRegistrarQuorum(Quorum quorum, const Voters& voters,
   return ListMissingRegistrars(quorum, voters.registrars, has_voted).empty();
 }
 
-bool WitnessGroup::CanReplaceRegistrars() const {
-  return IsOwner() || HasRegistrarQuorum(Quorum::kRead, GetWitnessSet().current,
-                                         [&](const WitnessLink& link) { return !IsLost(link); });
+bool WitnessGroup::HasResponsiveRegistrars() const {
+  return HasRegistrarQuorum(Quorum::kRead, GetWitnessSet().current,
+                            [&](const WitnessLink& link) { return !IsLost(link); });
 }
 
 bool WitnessGroup::AreNextRegistrarsRecorded() const {
@@ -261,7 +261,7 @@ HistoryStatus WitnessGroup::Diagnose() const {
   if (is_searching ? !search_ : state_ == CoordinatorState::kElecting && HasBallotQuorum())
     return {HistoryState::kStarting, {}, fmt::format("host {} waits for its disk", owner)};
   if (is_searching && search_ && GetWitnessSet().Exists()) {
-    if (LacksRecoveryId(GetWitnessSet())) return DescribeMissingRecoveryId(*search_);
+    if (IsOwner() && LacksRecoveryId(GetWitnessSet())) return DescribeMissingRecoveryId(*search_);
     if (HasVoterQuorum(*search_) && !IsFirstRecoveredSet(GetWitnessSet()))
       return DescribeUnconfirmedRegistrars(*search_);
   }
