@@ -147,6 +147,24 @@ struct EmbeddedOptions {
   std::filesystem::path socket_path;
 };
 
+// Describes an embedded node that joins a cluster without a cluster file. It runs only gathers.
+struct JoinOptions {
+  // "host:port" of any running node, or several with commas between them. A host name may have
+  // several addresses. If only this node's own address responds, it starts a new cluster.
+  std::string seeds;
+  std::filesystem::path key_file;  // Empty: /etc/coflow/cluster.key.
+  std::string name;                // Empty: the machine's host name. It need not be unique.
+  std::string rack;
+  std::string zone;
+  // An IP address, with or without a port. Empty: all addresses, and a free port.
+  std::string bind_address;
+  // "host:port" at which the other hosts reach this one. Empty: the address that the seed sees.
+  std::string address;
+  double link_mbps = 0;               // 0: the cluster's default.
+  std::string metrics_address;        // "host:port" for Prometheus. Empty: none.
+  std::filesystem::path socket_path;  // As in EmbeddedOptions.
+};
+
 class Client {
  public:
   // An empty `socket_path` means $COFLOW_SOCKET, or else /run/coflow/coflowd.sock.
@@ -156,6 +174,10 @@ class Client {
   // same host. The node stops when the client is destroyed. `options.event_loop` must be null.
   static Result<std::unique_ptr<Client>> StartEmbedded(const EmbeddedOptions& node_options,
                                                        const ClientOptions& options = {});
+  // The same for a node that joins. Fails within a few seconds: with kUnavailable if no seed
+  // responds, and with kPermissionDenied if the seed has another key.
+  static Result<std::unique_ptr<Client>> JoinCluster(const JoinOptions& node_options,
+                                                     const ClientOptions& options = {});
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   // Stops every service as StopServing does, or at once if it is called from a callback or a
@@ -163,6 +185,7 @@ class Client {
   // daemon holds keep running. An embedded node delivers its last replies before it stops.
   ~Client();
 
+  // The id of a host that has joined can change, as in a restart.
   [[nodiscard]] HostId GetHostId() const;
   Result<std::vector<HostInfo>> ListHosts();
 

@@ -277,6 +277,22 @@ coflow_error coflow_connect(const char* socket_path, coflow_client** client);
 coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
                                    const char* data_directory, const char* socket_path,
                                    coflow_client** client);
+/* The fields are those of coflow::JoinOptions. Only `seeds` is required: "host:port" of a running
+ * node, or several with commas between them. */
+typedef struct coflow_join_options {
+  const char* seeds;
+  const char* key_file;
+  const char* name;
+  const char* rack;
+  const char* zone;
+  const char* bind_address;
+  const char* address;
+  double link_mbps;
+  const char* metrics_address;
+  const char* socket_path;
+} coflow_join_options;
+/* As coflow_start_embedded, for a node that joins without a cluster file and runs only gathers. */
+coflow_error coflow_join_cluster(const coflow_join_options* options, coflow_client** client);
 /* Stops every service as coflow_stop_serving does. Unfinished requests then fail with
  * COFLOW_ERROR_UNAVAILABLE. Accepts NULL. */
 void coflow_close_client(coflow_client* client);

@@ -75,6 +75,26 @@ class AsyncClient(
         operation = _base.start_embedded_node(cluster_file, host, data_directory, socket_path)
         return cls(await waiter.wait_for_reply(operation), waiter)
 
+    @classmethod
+    async def join_cluster(
+        cls,
+        seeds: str,
+        key_file: Path | None = None,
+        *,
+        name: str = "",
+        rack: str = "",
+        zone: str = "",
+        bind_address: str = "",
+        address: str = "",
+        link_mbps: float = 0,
+        metrics_address: str = "",
+        socket_path: Path | None = None,
+    ) -> Self:
+        """See `Client.join_cluster`."""
+        waiter = LoopWaiter()
+        operation = _base.start_joiner_node(seeds, key_file, (name, rack, zone, bind_address, address), link_mbps, metrics_address, socket_path)
+        return cls(await waiter.wait_for_reply(operation), waiter)
+
     async def __aenter__(self) -> Self:
         return self
 

@@ -105,6 +105,24 @@ def start_embedded_node(
     )
 
 
+def start_joiner_node(
+    seeds: str,
+    key_file: Path | None,
+    labels_and_addresses: tuple[str, str, str, str, str],
+    link_mbps: float,
+    metrics_address: str,
+    socket_path: Path | None,
+) -> Operation:
+    return _native.join_cluster(
+        seeds,
+        _encode_path("key_file", key_file or ""),
+        *labels_and_addresses,
+        link_mbps,
+        metrics_address,
+        _encode_path("socket_path", socket_path or ""),
+    )
+
+
 class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType, ServiceType]):
     _gather_class: Callable[[StartedGather, Any], GatherType]
     _send_handle_class: Callable[[Operation, Any], SendHandleType]

@@ -71,6 +71,31 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         BaseClient.__init__(client, wait_for_reply(operation))
         return client
 
+    @classmethod
+    def join_cluster(
+        cls,
+        seeds: str,
+        key_file: Path | None = None,
+        *,
+        name: str = "",
+        rack: str = "",
+        zone: str = "",
+        bind_address: str = "",
+        address: str = "",
+        link_mbps: float = 0,
+        metrics_address: str = "",
+        socket_path: Path | None = None,
+    ) -> Self:
+        """Runs a node inside this process that joins without a cluster file, until `close`.
+
+        The node runs only gathers. `seeds` is "host:port" of a running node, or several with
+        commas between them. If only this node's own address responds, it starts a new cluster.
+        """
+        operation = _base.start_joiner_node(seeds, key_file, (name, rack, zone, bind_address, address), link_mbps, metrics_address, socket_path)
+        client = cls.__new__(cls)
+        BaseClient.__init__(client, wait_for_reply(operation))
+        return client
+
     def __enter__(self) -> Self:
         return self
 

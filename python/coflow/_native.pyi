@@ -169,4 +169,17 @@ def connect(socket_path: bytes, reconnect_timeout_ns: int, /) -> Operation: ...
 def start_embedded(
     cluster_file: bytes, host: str, data_directory: bytes, socket_path: bytes, /
 ) -> Operation: ...
+def join_cluster(
+    seeds: str,
+    key_file: bytes,
+    name: str,
+    rack: str,
+    zone: str,
+    bind_address: str,
+    address: str,
+    link_mbps: float,
+    metrics_address: str,
+    socket_path: bytes,
+    /,
+) -> Operation: ...
 def scatter_strings(source: Any, offsets: Any, output: Any, output_offsets: Any) -> None: ...

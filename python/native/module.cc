@@ -398,6 +398,18 @@ void DefineConnection(py::module_& module) {
                });
              });
 
+  module.def("join_cluster",
+             [](const std::string& seeds, const std::string& key_file, const std::string& name,
+                const std::string& rack, const std::string& zone, const std::string& bind_address,
+                const std::string& address, double link_mbps, const std::string& metrics_address,
+                const std::string& socket_path) {
+               return StartInThread([=]() -> Result<std::shared_ptr<Client>> {
+                 return Client::JoinCluster({seeds, key_file, name, rack, zone, bind_address,
+                                             address, link_mbps, metrics_address, socket_path})
+                     .map(ConfigureClient);
+               });
+             });
+
   py::class_<Connection>(module, "Connection")
       .def("close", &Connection::Close)
       .def("get_host_id", &Connection::GetHostId)

@@ -21,6 +21,16 @@ using RecoveryId = uint32_t;
 inline constexpr RecoveryId kMinRecoveryId = 1 << 24;
 inline constexpr RecoveryId kMaxRecoveryId = (1 << 28) - 1;
 
+// Joiners take their ids from here to kUnknownHost, apart from those that the cluster file lists.
+inline constexpr HostId kFirstJoinerId = 0x8000;
+
+// What a host says about itself in the directory.
+struct HostIdentity {
+  std::string name;
+  std::string address;  // "host:port".
+  HostLabels labels;
+};
+
 // The hosts and users of a cluster; shared between nodes in the simulator.
 struct Membership {
   // Indexed by HostId; 0 for an id that is not in the cluster.
@@ -157,9 +167,17 @@ struct NodeOptions {
   // consecutive ids then fail together; see journal/voter-placement.md.
   bool is_hash_order_enabled = true;
 
+  HostIdentity identity;
+  // Set if this host has joined without a cluster file. Its membership then has no hosts.
+  std::optional<double> joiner_link_mbps;
+
   HandshakeOptions handshake;
   TransportOptions transport;
   GatherParameters gather;
+
+  [[nodiscard]] double GetOwnLinkMbps() const {
+    return joiner_link_mbps ? *joiner_link_mbps : membership->link_mbps[host];
+  }
 };
 
 }  // namespace coflow

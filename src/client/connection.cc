@@ -5,6 +5,7 @@
 
 #include "base/available_memory.h"
 #include "base/background.h"
+#include "base/options.h"
 #include "client/admin_client.h"
 #include "ipc/time_namespace.h"
 
@@ -568,9 +569,11 @@ void DaemonConnection::AttachChannel(std::shared_ptr<ipc::SharedChannel> channel
 Result<> DaemonConnection::HandleHello(const ipc::Frame& frame) {
   const auto identity = ipc::DecodeDaemonHello(frame);
   if (!identity) return tl::unexpected(identity.error());
-  if (identity->host != host_) {
-    return MakeError(ErrorCode::kUnavailable, "expected host {}, got {}", host_, identity->host);
+  if (identity->host != host_ && std::min(identity->host, GetHostId()) < kFirstJoinerId) {
+    return MakeError(ErrorCode::kUnavailable, "expected host {}, got {}", GetHostId(), identity->host);
   }
+  host_ = identity->host;
+  session_.SetHost(identity->host);
   HandleConnect(*identity);
   WriteBacklog();
   return {};

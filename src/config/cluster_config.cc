@@ -37,6 +37,7 @@ SocketAddress GetStatedBindAddress(const ClusterConfig& config, const HostConfig
 // machine's own name to 127.0.1.1.
 SocketAddress ChooseBindAddress(const ClusterConfig& config, const HostConfig& host,
                                 const LinkPeers& peers) {
+  if (config.joiner) return GetStatedBindAddress(config, host);
   const SocketAddress own = peers.addresses[host.id].value_or(SocketAddress{});
   const bool is_reachable =
       !own.IsLoopback() || std::ranges::all_of(peers.addresses, [](const auto& peer) {
@@ -72,10 +73,10 @@ Result<HostId> ClusterConfig::FindHostId(std::string_view name_or_id) const {
 
 Result<HostConfig> ClusterConfig::GetEffectiveHost(HostId id) const {
   const auto found = std::ranges::find(hosts, id, &HostConfig::id);
-  if (found == hosts.end()) {
+  if (found == hosts.end() && !joiner) {
     return MakeError(ErrorCode::kNotFound, "the cluster file has no host with id {}", id);
   }
-  HostConfig host = *found;
+  HostConfig host = joiner ? *joiner : *found;
   if (host.bind_address.empty()) host.bind_address = bind_address;
   if (host.link_mbps == 0) host.link_mbps = link_mbps;
   if (host.ingress_limit_mbps == 0) host.ingress_limit_mbps = ingress_limit_mbps;
@@ -120,6 +121,8 @@ Result<NodeOptions> BuildNodeOptions(const ClusterConfig& config, HostId host) {
     options.extra_ip_header_bytes = GetExtraIpHeaderBytes(GetStatedBindAddress(config, effective));
     options.mtu -= options.extra_ip_header_bytes;
     options.membership = BuildMembership(config);
+    options.identity = {effective.name, effective.address, effective.labels};
+    if (config.joiner) options.joiner_link_mbps = effective.link_mbps;
     options.ingress_limit_mbps = effective.ingress_limit_mbps;
     return options;
   });
@@ -129,7 +132,7 @@ Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, HostId host,
                                  const WarningLogger& log_warning) {
   Result<Keyring> keyring = LoadKeyFile(config.GetKeyFilePath());
   if (!keyring) return tl::unexpected(keyring.error());
-  LinkPeers peers{.keyring = std::move(*keyring)};
+  LinkPeers peers{.keyring = std::move(*keyring), .first_joiner_id = config.joiner ? HostId{0} : kFirstJoinerId};
   peers.addresses.resize(ComputeIdLimit(config));
   std::map<HostId, Endpoint> names;
   for (const HostConfig& peer : config.hosts) {
@@ -154,7 +157,7 @@ std::optional<SocketAddress> FindNewBindAddress(const ClusterConfig& config, con
                                                 const LinkPeers& peers,
                                                 const SocketAddress& bound_address) {
   // A failed look-up of the host's name is no change of its address.
-  if (peers.addresses[host.id].value_or(SocketAddress{}).GetPort() == 0) return std::nullopt;
+  if (config.joiner || peers.addresses[host.id].value_or(SocketAddress{}).GetPort() == 0) return std::nullopt;
   const uint16_t port = bound_address.GetPort();
   const SocketAddress address = ChooseBindAddress(config, host, peers).WithPort(port);
   const bool is_covered =

@@ -59,6 +59,8 @@ struct ClusterConfig {
   std::map<uint32_t, double> share_weights;  // From [[users]]; see Membership.
   ShapingConfig shaping;
   std::vector<HostConfig> hosts;  // In file order.
+  // This host, if it has joined without a cluster file. `hosts` is then empty. Not written.
+  std::optional<HostConfig> joiner;
 
   // Relative paths start here: the directory of the loaded file. Not written.
   std::filesystem::path base_directory;

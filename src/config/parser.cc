@@ -9,6 +9,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "config/files.h"
+#include "config/joiner_config.h"
 #include "config/values.h"
 
 namespace coflow {
@@ -259,6 +260,32 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::files
   RefuseDeepKeys(text, diagnostics);
   try {
     if (diagnostics.GetResult()) ReadCluster(toml::parse(text), config, diagnostics);
+  } catch (const toml::parse_error& error) {
+    diagnostics.Report(error.source(), error.description());
+  }
+  return diagnostics.GetResult().map([&] { return std::move(config); });
+}
+
+Result<ClusterConfig> ParseJoinerSettings(std::string_view text) {
+  const std::filesystem::path source = "the seed's settings";
+  Diagnostics diagnostics(source);
+  ClusterConfig config;
+  RefuseDeepKeys(text, diagnostics);
+  try {
+    const toml::table root = diagnostics.GetResult() ? toml::parse(text) : toml::table();
+    const auto read_table = [&](const toml::table* table, auto& fields, auto visit_fields) {
+      if (table == nullptr) return;
+      TableReader reader(*table, "a table", diagnostics);
+      visit_fields(fields, reader);
+    };
+    read_table(&root, config, schema::VisitTopLevelFields<ClusterConfig, TableReader>);
+    read_table(root["transport"].as_table(), config.node.transport,
+               schema::VisitTransportFields<TransportOptions, TableReader>);
+    read_table(root["dscp"].as_table(), config.dscp_map,
+               schema::VisitDscpFields<DscpMap, TableReader>);
+    read_table(root["shaping"].as_table(), config.shaping,
+               schema::VisitShapingFields<ShapingConfig, TableReader>);
+    ReadUsers(root.get("users"), config, diagnostics);
   } catch (const toml::parse_error& error) {
     diagnostics.Report(error.source(), error.description());
   }

@@ -13,6 +13,10 @@ namespace coflow {
   X(stale_datagrams, "Datagrams from an unverified or earlier incarnation")         \
   X(replayed_datagrams, "Datagrams dropped as duplicates, replays or too late")     \
   X(duplicate_host_reports, "Times that two running nodes used one host id")        \
+  X(directory_changes, "Versions of hosts' records that the directory has accepted") \
+  X(directory_frames_sent, "Frames sent to replicate the directory") \
+  X(directory_pulls, "Loads and repairs of the directory") \
+  X(directory_suspicions, "Hosts that this one has reported as silent") \
   X(payload_bytes_sent, "Payload bytes sent, retransmissions included")             \
   X(payload_bytes_retransmitted, "Payload bytes sent more than once")               \
   X(payload_bytes_received, "Payload bytes accepted, duplicates excluded")          \
@@ -100,6 +104,7 @@ namespace coflow {
   X(ingress_bottleneck, "What limits receiving: 0 link, 1 path, 2 disk, 3 CPU")        \
   X(egress_bottleneck, "What limits sending: 0 link, 1 path, 3 CPU")                   \
   X(granted_bytes, "Bytes granted and expected to arrive")                             \
+  X(directory_hosts, "Hosts in the directory; 0 while it is inactive") \
   X(verified_peers, "Peers that have completed a handshake")                           \
   X(unreachable_peers, "Peers that leave this host's probes unanswered")               \
   X(rtt_ns, "Smoothed round-trip time")                                                \

@@ -51,6 +51,11 @@ class Environment {
   // `peer` has answered a challenge that went to its configured address.
   virtual void RestoreConfiguredAddress(HostId /*peer*/) {}
 
+  // The directory has this "host:port" for `peer`, which is not in the cluster file.
+  virtual void SetPeerAddress(HostId /*peer*/, std::string_view /*address*/) {}
+  // This joiner must give up its id to the one at `address`. The driver must replace the node.
+  virtual void ReportIdConflict(std::string_view /*address*/) {}
+
   virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;
 
   // Loads bytes of a payload that is on disk, and calls Node::Poll after completing `read`. The

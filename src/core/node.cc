@@ -29,7 +29,9 @@ struct Node::Impl {
         peers(services, transmitter,
               [this](HostId peer, bool has_restarted) {
                 has_stored_input = true;
-                if (stored) stored->HandleIncarnation(peer, has_restarted);
+                directory.HandleIncarnation(peer);
+                if (stored && services.options.membership->Contains(peer))
+                  stored->HandleIncarnation(peer, has_restarted);
               }),
         directory(services, transmitter, peers),
         ports(services, transmitter, peers, policy),
@@ -41,6 +43,8 @@ struct Node::Impl {
   void HandleFrames(const DatagramOrigin& origin, Bytes plaintext) {
     const HostId peer = origin.peer;
     const auto handle_stored_frame = [&]<typename Message>(const Message& frame) {
+      // Joiners have no part in stored coflows.
+      if (peer != services.options.host && !services.options.membership->Contains(peer)) return;
       has_stored_input = true;
       // A host whose disk has failed must neither confirm a copy nor call another host's obsolete.
       const bool is_refused = peers.HasFailedDisk() && (std::is_same_v<Message, CopyOfferFrame> ||
@@ -72,6 +76,7 @@ struct Node::Impl {
           if (!gathers.HandleGrant(peer, frame)) handle_stored_frame(frame);
         },
         [&](const GatherFrame auto& frame) { gathers.HandleFrame(peer, frame); },
+        [&](const DirectoryFrame auto& frame) { directory.HandleFrame(origin, frame); },
         handle_stored_frame};
     services.metrics.malformed_datagrams += !DecodeFrames(plaintext, handle_frame);
   }
@@ -90,7 +95,11 @@ struct Node::Impl {
             return {};
           }
           return MakeError(ErrorCode::kInvalidArgument,
-                           "stored coflows need a node with a data_directory");
+                           "stored coflows need a node with a data_directory{}",
+                           services.options.joiner_link_mbps
+                               ? " and an entry in the cluster file; this host has joined with "
+                                 "only the key, and runs only gathers"
+                               : "");
         },
         request);
     if (!result) services.environment.SendReply(handle, std::move(result.error()));
@@ -170,7 +179,7 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
     ++services.metrics.malformed_datagrams;
     return;
   }
-  if (!services.options.membership->Contains(origin.peer)) {
+  if (!services.MayBePeer(origin.peer)) {
     ++services.metrics.stale_datagrams;
     return;
   }
@@ -189,7 +198,7 @@ bool Node::AcceptDatagram(Time now, const DatagramOrigin& origin) {
   NodeServices& services = impl_->services;
   services.now = now;
   return origin.peer != services.options.host && origin.boot_id != 0 &&
-         services.options.membership->Contains(origin.peer) &&
+         services.MayBePeer(origin.peer) &&
          impl_->peers.AcceptDatagram(origin, {});
 }
 
@@ -232,7 +241,28 @@ void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership)
   impl_->services.now = now;
   impl_->services.options.membership = std::move(membership);
   impl_->peers.StartHandshakes();
+  impl_->directory.HandleMembership();
   if (impl_->stored) impl_->stored->HandleMembership();
+}
+
+void Node::SetLabels(Time now, const HostLabels& labels) {
+  impl_->services.now = now;
+  if (std::exchange(impl_->services.options.identity.labels, labels) != labels)
+    impl_->directory.HandleLabels();
+}
+
+void Node::HandleSeed(Time now, HostId seed) {
+  impl_->services.now = now;
+  impl_->directory.HandleSeed(seed);
+}
+
+std::optional<HostId> Node::OfferId(Time now, std::string_view address, uint64_t first_attempt) {
+  impl_->services.now = now;
+  return impl_->directory.OfferId(address, first_attempt);
+}
+
+DirectoryPage Node::ListDirectory(HostId cursor) const {
+  return impl_->directory.ListHosts(cursor);
 }
 
 void Node::SetDraining(bool is_draining) {
@@ -284,6 +314,8 @@ Time Node::GetEarliestGatherStartTime() const {
 void Node::PrepareShutdown(Time now) {
   impl_->services.now = now;
   if (impl_->stored) impl_->stored->PrepareShutdown();
+  impl_->directory.AnnounceShutdown();
+  impl_->transmitter.FlushPosted();
   impl_->peers.AnnounceShutdown();
 }
 
@@ -311,6 +343,7 @@ NodeMetrics Node::GetMetrics() const {
   impl_->gathers.FillGauges(metrics);
   if (impl_->stored) impl_->stored->AddGauges(metrics);
   metrics.unreachable_peers = impl_->peers.CountUnreachablePeers();
+  metrics.directory_hosts = impl_->services.published_hosts.size();
   metrics.rtt_ns = impl_->rtt.GetSmoothed().count();
   return metrics;
 }

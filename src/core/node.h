@@ -8,6 +8,7 @@
 
 #include "base/options.h"
 #include "core/counters.h"
+#include "core/directory/directory_page.h"
 #include "core/environment.h"
 #include "core/history.h"
 #include "core/orphan_report.h"
@@ -52,6 +53,15 @@ class Node {
 
   // Takes effect at once; new hosts get a handshake.
   void SetMembership(Time now, std::shared_ptr<const Membership> membership);
+  // The rack and the zone that this host publishes in the directory.
+  void SetLabels(Time now, const HostLabels& labels);
+  // For a joiner: `seed` has answered a JoinRequest, and the driver has its address. Report the
+  // first seeds before the first Poll; without one, this host starts a new cluster.
+  void HandleSeed(Time now, HostId seed);
+  // An id for a host that joins at `address`; absent if nearly all are taken. See ComputeJoinerId.
+  std::optional<HostId> OfferId(Time now, std::string_view address, uint64_t first_attempt);
+  // The first page has the cursor 0.
+  [[nodiscard]] DirectoryPage ListDirectory(HostId cursor) const;
   // While draining, Open fails with kUnavailable, and new inbound coflows and calls are refused.
   // The node still leads gathers, which leave nothing behind on it.
   void SetDraining(bool is_draining);

@@ -2,6 +2,8 @@
 // and the outputs. It holds no protocol state; a layer gets that from the layer that owns it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <random>
 
 #include "base/options.h"
@@ -24,9 +26,32 @@ constexpr Duration Scale(std::chrono::duration<Rep, Period> duration, double fac
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
+// What the layers need from a host's record in the directory.
+struct PublishedHost {
+  float link_mbps = 0;
+  uint32_t rack_hash = 0;  // 0 without a label, as is the next.
+  uint32_t zone_hash = 0;
+};
+
 struct NodeServices {
   NodeServices(NodeOptions node_options, Environment& node_environment, Time start_time);
 
+  // Whether this host exchanges datagrams with `host`. A joiner needs only the key.
+  [[nodiscard]] bool MayBePeer(HostId host) const {
+    return options.membership->Contains(host) ||
+           (host != kUnknownHost && (host >= kFirstJoinerId || options.joiner_link_mbps) &&
+            !options.membership->IsRemoved(host));
+  }
+  // These cover joiners too. Stored coflows use only the membership.
+  [[nodiscard]] size_t GetHostCount() const {
+    return std::max(options.membership->link_mbps.size(), published_hosts.size());
+  }
+  // True for a host and itself.
+  [[nodiscard]] bool ShareRack(HostId host, HostId other_host) const;
+  // False if either host has no zone.
+  [[nodiscard]] bool ShareZone(HostId host, HostId other_host) const;
+  // Another host than this one.
+  std::optional<HostId> ChooseRandomPeer();
   [[nodiscard]] double GetLinkMbps(HostId host) const;
   // The time that `wire_bytes` take on this host's link.
   [[nodiscard]] Duration GetWireTime(uint64_t wire_bytes) const {
@@ -55,6 +80,7 @@ struct NodeServices {
   NodeMetrics metrics;
   MemoryBudget memory{.quota_bytes = options.memory_quota_bytes};
   std::mt19937_64 random;
+  absl::btree_map<HostId, PublishedHost> published_hosts;  // Only the directory changes it.
 };
 
 }  // namespace coflow

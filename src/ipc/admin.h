@@ -5,11 +5,11 @@
 
 namespace coflow {
 
-// Any local user may call kGetInfo, kListHosts, kListOutcomes and kConfirmPeers; the others need
+// Any local user may call kGetInfo, kListHosts, kListOutcomes, kConfirmPeers and kListDirectory; the others need
 // root or the daemon's user.
 enum class AdminCommand : uint8_t {
   // Result: {"version", "host_name", "host_id", "boot_id", "pid", "uptime_ns", "is_draining",
-  // "host_count", "labels_digest", "link_mbps", "mtu", "data_directory", "is_shaped",
+  // "is_joiner", "host_count", "labels_digest", "link_mbps", "mtu", "data_directory", "is_shaped",
   // "socket_buffer_bytes",
   // "requested_socket_buffer_bytes", "write_error" (null or a string), "node": {NodeMetrics},
   // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes",
@@ -59,6 +59,11 @@ enum class AdminCommand : uint8_t {
   kReadOrphan,
   // Erases every orphan that has the coflow and the receiver of the argument "copy".
   kPruneOrphans,
+  // One page of the directory. Optional argument: "cursor", from the previous page. Result:
+  // {"hosts": [{"id", "name", "address", "rack", "zone", "is_suspected", "registrations":
+  // [{"service", "owner_uid", "version", "weight", "shard_ids"}]}], "is_loaded"}, with a "cursor"
+  // unless it is the last page. Only root and the daemon's user see other users' registrations.
+  kListDirectory,
 };
 
 inline constexpr uint64_t kMaxOrphanReadBytes = 1 << 20;

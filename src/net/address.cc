@@ -20,6 +20,24 @@ bool IsHostNameCharacter(char character) {
   return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == '_';
 }
 
+Result<std::vector<SocketAddress>> LookUpName(const Endpoint& endpoint, int family, int flags) {
+  if (const auto numeric = ParseNumericAddress(endpoint)) return std::vector{*numeric};
+  const addrinfo hints{.ai_flags = flags, .ai_family = family, .ai_socktype = SOCK_DGRAM};
+  addrinfo* results = nullptr;
+  if (const int error = getaddrinfo(endpoint.host.c_str(), nullptr, &hints, &results); error != 0) {
+    return MakeError(ErrorCode::kUnavailable, "cannot resolve host name {:?}: {}", endpoint.host,
+                     gai_strerror(error));
+  }
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    SocketAddress address;
+    std::memcpy(address.GetSockaddr(), result->ai_addr, result->ai_addrlen);
+    addresses.push_back(address.WithPort(endpoint.port));
+  }
+  freeaddrinfo(results);
+  return addresses;
+}
+
 }  // namespace
 
 SocketAddress::SocketAddress(uint32_t ipv4, uint16_t port) {
@@ -37,11 +55,14 @@ SocketAddress SocketAddress::WithPort(uint16_t port) const {
   return address;
 }
 
+SocketAddress SocketAddress::Unmap() const {
+  if (GetFamily() != AF_INET6 || UsesIpv6Header()) return *this;
+  return {ntohl(storage_.sin6_addr.s6_addr32[3]), GetPort()};
+}
+
 bool SocketAddress::IsLoopback() const {
-  constexpr int kMappedIpv4Offset = 12;
   if (UsesIpv6Header()) return IN6_IS_ADDR_LOOPBACK(&storage_.sin6_addr);
-  if (GetFamily() == AF_INET6)
-    return storage_.sin6_addr.s6_addr[kMappedIpv4Offset] == IN_LOOPBACKNET;
+  if (GetFamily() == AF_INET6) return Unmap().IsLoopback();
   sockaddr_in address{};
   std::memcpy(&address, &storage_, sizeof address);
   return ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
@@ -101,17 +122,11 @@ std::optional<SocketAddress> ParseBindAddress(const std::string& text, uint16_t 
 }
 
 Result<SocketAddress> ResolveInFamily(const Endpoint& endpoint, int family) {
-  if (const auto numeric = ParseNumericAddress(endpoint)) return *numeric;
-  const addrinfo hints{.ai_flags = AI_V4MAPPED, .ai_family = family, .ai_socktype = SOCK_DGRAM};
-  addrinfo* results = nullptr;
-  if (const int error = getaddrinfo(endpoint.host.c_str(), nullptr, &hints, &results); error != 0) {
-    return MakeError(ErrorCode::kUnavailable, "cannot resolve host name {:?}: {}", endpoint.host,
-                     gai_strerror(error));
-  }
-  SocketAddress address;
-  std::memcpy(address.GetSockaddr(), results->ai_addr, results->ai_addrlen);
-  freeaddrinfo(results);
-  return address.WithPort(endpoint.port);
+  return LookUpName(endpoint, family, AI_V4MAPPED).map([](const auto& all) { return all.front(); });
+}
+
+Result<std::vector<SocketAddress>> ResolveAllInFamily(const Endpoint& endpoint, int family) {
+  return LookUpName(endpoint, family, AI_V4MAPPED | AI_ALL);
 }
 
 std::string FormatAddress(const SocketAddress& address) {

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "coflow/types.h"
 
@@ -23,6 +24,8 @@ class SocketAddress {
   [[nodiscard]] int GetFamily() const { return storage_.sin6_family; }
   [[nodiscard]] uint16_t GetPort() const { return ntohs(storage_.sin6_port); }
   [[nodiscard]] SocketAddress WithPort(uint16_t port) const;
+  // The IPv4 form of an address that an IPv6 socket has mapped. Any other stays as it is.
+  [[nodiscard]] SocketAddress Unmap() const;
   [[nodiscard]] bool IsLoopback() const;
   // False for IPv4, also in its mapped form on an IPv6 socket.
   [[nodiscard]] bool UsesIpv6Header() const;
@@ -59,6 +62,8 @@ std::optional<SocketAddress> ParseNumericAddress(const Endpoint& endpoint);
 std::optional<SocketAddress> ParseBindAddress(const std::string& text, uint16_t default_port);
 // Blocks on the resolver if the host is a name, which it looks up in `family`.
 Result<SocketAddress> ResolveInFamily(const Endpoint& endpoint, int family);
+// The same for all addresses of the name. With AF_INET6 they include the mapped IPv4 ones.
+Result<std::vector<SocketAddress>> ResolveAllInFamily(const Endpoint& endpoint, int family);
 inline Result<SocketAddress> ResolveEndpoint(const Endpoint& endpoint) {
   return ResolveInFamily(endpoint, AF_INET);
 }

@@ -21,10 +21,16 @@ T ReadControl(const cmsghdr* control) {
   return value;
 }
 
+bool ClaimsJoinRequest(Bytes datagram) {
+  const std::optional<EnvelopeClaim> claim = ReadEnvelopeClaim(datagram);
+  return claim && claim->version == kWireVersion && claim->host == kUnknownHost;
+}
+
 }  // namespace
 
 DatagramReceiver::DatagramReceiver(const UdpSocket& socket, HostId host)
     : socket_(socket),
+      host_(host),
       opener_(host),
       buffers_(std::make_unique_for_overwrite<std::byte[]>(kMessageCount * kBufferBytes)) {
   for (size_t index = 0; index < kMessageCount; ++index) ResetMessage(index);
@@ -52,7 +58,7 @@ void DatagramReceiver::ApplyPendingPeers() {
   has_pending_peers_ = false;
   std::vector<bool> is_member;
   for (const auto& address : pending_peers_->addresses) is_member.push_back(address.has_value());
-  opener_.Configure(std::move(pending_peers_->keyring), is_member);
+  opener_.Configure(std::move(pending_peers_->keyring), is_member, pending_peers_->first_joiner_id);
   pending_peers_.reset();
 }
 
@@ -66,6 +72,7 @@ bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler,
   if (count <= 0) return true;
 
   if (has_pending_peers_) ApplyPendingPeers();
+  opener_.SetHost(host_);
   const Time now = Clock::now();
   wall_clock_offset_.reset();
   size_t byte_count = 0;
@@ -109,10 +116,11 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     const MutableBytes segment = bytes.first(std::min(segment_bytes, bytes.size()));
     bytes = bytes.subspan(segment.size());
     datagram_count_.Add(1);
-    const std::optional<OpenedEnvelope> envelope = opener_.Open(segment, get_output());
+    std::optional<OpenedEnvelope> envelope = opener_.Open(segment, get_output());
     if (!envelope) {
       RecordUnauthenticated(segment, datagram.source, now);
-      continue;
+      if (!ClaimsJoinRequest(segment)) continue;
+      envelope.emplace();
     }
     datagram.peer = envelope->peer;
     datagram.boot_id = envelope->boot_id;

@@ -22,6 +22,7 @@ class DatagramReceiver {
   DatagramReceiver(const UdpSocket& socket, HostId host);
 
   void SetPeers(const LinkPeers& peers);
+  void SetHost(HostId host) { host_ = host; }
   // Makes one system call, for 1 to kMessageCount messages. Returns true if it emptied the socket.
   bool ReceiveBatch(size_t max_count, Link::Handler handler, OutputGetter get_output);
   [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
@@ -40,6 +41,7 @@ class DatagramReceiver {
   void OpenMessage(size_t index, Time now, Link::Handler handler, OutputGetter get_output);
 
   const UdpSocket& socket_;
+  std::atomic<HostId> host_;
   EnvelopeOpener opener_;
   LoadMeter load_{std::chrono::microseconds(1)};
   std::unique_ptr<std::byte[]> buffers_;

@@ -55,12 +55,13 @@ class SendBatch {
   std::vector<Run> runs_;
 };
 
-// One thread at a time may call SetKey and Send.
+// One thread at a time may call SetKey, SetIdentity and Send.
 class DatagramSender {
  public:
   DatagramSender(UdpSocket& socket, HostId host, BootId boot_id, const ClusterKey& key);
 
   void SetKey(const ClusterKey& key) { sealer_.SetKey(key); }
+  void SetIdentity(HostId host, BootId boot_id) { sealer_.SetIdentity(host, boot_id); }
   // Sends or drops every datagram of `batch`, in order, and clears it.
   void Send(SendBatch& batch);
   // The number of messages that sending `batch` takes.

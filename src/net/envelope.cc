@@ -71,6 +71,12 @@ void EnvelopeSealer::SetKey(const ClusterKey& key) {
   DeriveKey(key, MakeOrigin(key.id, host_, boot_id_), first_counter_ >> kEpochShift, key_);
 }
 
+void EnvelopeSealer::SetIdentity(HostId host, BootId boot_id) {
+  host_ = host;
+  boot_id_ = boot_id;
+  SetKey(cluster_key_);
+}
+
 bool EnvelopeSealer::Seal(HostId destination, MutableBytes datagram) {
   if (destination >= counters_.size()) counters_.resize(destination + 1);
   uint64_t& counter = counters_[destination];
@@ -98,8 +104,12 @@ std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram) {
                        origin.boot_id};
 }
 
-void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member) {
-  if (keyring.keys != keyring_.keys) peers_.clear();
+void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member, HostId first_joiner_id) {
+  if (keyring.keys != keyring_.keys) {
+    peers_.clear();
+    joiners_.clear();
+  }
+  first_joiner_id_ = first_joiner_id;
   keyring_ = std::move(keyring);
   peers_.resize(is_member.size());
   for (size_t host = 0; host < peers_.size(); ++host) peers_[host].is_member = is_member[host];
@@ -112,14 +122,19 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
   std::memcpy(&counter, datagram.data() + sizeof origin, kCounterBytes);
   const auto epoch = static_cast<uint32_t>(counter >> kEpochShift);
   const uint8_t key_id = origin.version_and_key_id % kKeyIdCount;
+  const HostId host = origin.host;
+  const bool is_member = IsMember(host);
   if (origin.version_and_key_id >> 4 != kWireVersion || origin.boot_id == 0 ||
-      !IsMember(origin.host)) {
+      (!is_member && host < first_joiner_id_)) {
     return std::nullopt;
   }
 
-  Peer& peer = peers_[origin.host];
-  const bool is_cached =
-      peer.boot_id == origin.boot_id && peer.key_id == key_id && peer.epoch == epoch;
+  Peer* peer = is_member ? &peers_[host] : nullptr;
+  if (!is_member) {
+    if (const auto found = joiners_.find(host); found != joiners_.end()) peer = &found->second;
+  }
+  const bool is_cached = peer != nullptr && peer->boot_id == origin.boot_id &&
+                         peer->key_id == key_id && peer->epoch == epoch;
   if (!is_cached) {
     const ClusterKey* cluster_key = keyring_.FindKey(key_id);
     if (cluster_key == nullptr) return std::nullopt;
@@ -127,17 +142,19 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
     DeriveKey(*cluster_key, origin, epoch, *candidate_key_);
     ++derivation_count_;
   }
-  GcmKey& key = is_cached ? *peer.key : *candidate_key_;
+  GcmKey& key = is_cached ? *peer->key : *candidate_key_;
   const MutableBytes body = GetBody(datagram);
+  const HostId destination = host == kUnknownHost ? kUnknownHost : host_;
   if (output == nullptr) output = body.data();
-  if (!key.Decrypt(MakeNonce(datagram, host_), body, output, datagram.last<kGcmTagBytes>())) {
+  if (!key.Decrypt(MakeNonce(datagram, destination), body, output, datagram.last<kGcmTagBytes>())) {
     return std::nullopt;
   }
   if (!is_cached) {
-    peer.key.swap(candidate_key_);
-    peer.boot_id = origin.boot_id;
-    peer.key_id = key_id;
-    peer.epoch = epoch;
+    if (peer == nullptr) peer = &joiners_[host];
+    peer->key.swap(candidate_key_);
+    peer->boot_id = origin.boot_id;
+    peer->key_id = key_id;
+    peer->epoch = epoch;
   }
   return OpenedEnvelope{origin.host, origin.boot_id, counter, {output, body.size()}};
 }

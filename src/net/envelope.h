@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/units.h"
 #include "net/gcm.h"
 #include "net/keyring.h"
@@ -27,6 +28,8 @@ class EnvelopeSealer {
 
   // The counters continue, so returning to an earlier key repeats no nonce.
   void SetKey(const ClusterKey& key);
+  // The counters continue here too.
+  void SetIdentity(HostId host, BootId boot_id);
   // `datagram` is kEnvelopeHeaderBytes of space, the plaintext, and kGcmTagBytes of space. Returns
   // false, and leaves it unchanged, once the counters are exhausted.
   [[nodiscard]] bool Seal(HostId destination, MutableBytes datagram);
@@ -62,8 +65,11 @@ class EnvelopeOpener {
  public:
   explicit EnvelopeOpener(HostId host) : host_(host) {}
 
-  // `is_member` is indexed by HostId.
-  void Configure(Keyring keyring, const std::vector<bool>& is_member);
+  // `is_member` is indexed by HostId. Any id from `first_joiner_id` on is accepted too, and so is
+  // kUnknownHost, the source of a JoinRequest.
+  void Configure(Keyring keyring, const std::vector<bool>& is_member,
+                 HostId first_joiner_id = kUnknownHost);
+  void SetHost(HostId host) { host_ = host; }
   // Decrypts to `output`, which may be overwritten even on failure, or in place if that is null.
   std::optional<OpenedEnvelope> Open(MutableBytes datagram, std::byte* output = nullptr);
 
@@ -89,6 +95,8 @@ class EnvelopeOpener {
   HostId host_;
   Keyring keyring_;
   std::vector<Peer> peers_;
+  absl::flat_hash_map<HostId, Peer> joiners_;
+  HostId first_joiner_id_ = kUnknownHost;
   std::unique_ptr<GcmKey> candidate_key_;
   uint64_t derivation_count_ = 0;
 };

@@ -57,6 +57,8 @@ struct LinkPeers {
   std::vector<std::optional<SocketAddress>> addresses;
   Keyring keyring;
   std::shared_ptr<NameResolver> resolver;  // Supplies later addresses; null without names.
+  // Ids from this one on are accepted without an entry in `addresses`.
+  HostId first_joiner_id = kUnknownHost;
 };
 
 struct ShapingOptions {
@@ -96,6 +98,8 @@ struct LinkOptions {
   SocketCalls* socket_calls = nullptr;  // For tests; null for the kernel's.
 };
 
+// With `peer` kUnknownHost, it is a JoinRequest. If that is not authentic, `boot_id` is 0 and the
+// plaintext is empty. All other datagrams are authentic.
 struct ReceivedDatagram {
   HostId peer = kUnknownHost;
   uint8_t dscp = 0;
@@ -139,6 +143,10 @@ class Link {
 
   // An adopted address stays in use unless the peer's configured address changed.
   virtual void SetPeers(LinkPeers peers) = 0;
+  // For a peer that is not in LinkPeers::addresses. Ignores a malformed `address`.
+  virtual void SetPeerAddress(HostId peer, std::string_view address) = 0;
+  // For a joiner that takes another id. `boot_id` must be new and random.
+  virtual void SetIdentity(HostId host, BootId boot_id) = 0;
   // Replaces all impairments. Fails unless the link is shaped.
   virtual Result<> SetImpairments(const Impairments& impairments) = 0;
 

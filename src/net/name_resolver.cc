@@ -29,11 +29,15 @@ struct NameResolver::State {
     while (!queue.empty()) {
       const HostId host = queue.front();
       queue.pop_front();
-      Name& name = names.at(host);
+      auto found = names.find(host);
+      if (found == names.end()) continue;
+      const Endpoint endpoint = found->second.endpoint;
       lock.unlock();
-      const Result<SocketAddress> address = ResolveInFamily(name.endpoint, family);
+      const Result<SocketAddress> address = ResolveInFamily(endpoint, family);
       lock.lock();
-      name.next_lookup_time = Clock::now() + kMinLookupInterval;
+      found = names.find(host);
+      if (found == names.end() || found->second.endpoint != endpoint) continue;
+      found->second.next_lookup_time = Clock::now() + kMinLookupInterval;
       if (address) {
         addresses[host] = *address;
         has_addresses = true;
@@ -76,6 +80,18 @@ NameResolver::~NameResolver() {
   const std::lock_guard lock(state_->mutex);
   state_->queue.clear();
   state_->log_warning = nullptr;
+}
+
+void NameResolver::SetName(HostId host, const std::optional<Endpoint>& name) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    const auto found = state_->names.find(host);
+    if (found != state_->names.end() && found->second.endpoint == name) return;
+    state_->names.erase(host);
+    state_->addresses.erase(host);
+    if (name) state_->names[host].endpoint = *name;
+  }
+  Refresh(host);
 }
 
 void NameResolver::Refresh(HostId host) {

@@ -22,6 +22,8 @@ class NameResolver {
   // Does not wait: getaddrinfo cannot be cancelled, so running look-ups finish on their own.
   ~NameResolver();
 
+  // Starts to look up `name`, which replaces any earlier one of `host`. Absent: `host` has none.
+  void SetName(HostId host, const std::optional<Endpoint>& name);
   // Looks up the name of `host` again, unless it has none or was looked up in the last seconds.
   void Refresh(HostId host);
   void WaitUntilIdle(Duration timeout);

@@ -31,6 +31,10 @@ class ShapedLink final : public Link {
   bool RefreshAddress(HostId peer) override { return link_->RefreshAddress(peer); }
   Time Flush(Time now) override;
   void SetPeers(LinkPeers peers) override { link_->SetPeers(std::move(peers)); }
+  void SetPeerAddress(HostId peer, std::string_view address) override {
+    link_->SetPeerAddress(peer, address);
+  }
+  void SetIdentity(HostId host, BootId boot_id) override { link_->SetIdentity(host, boot_id); }
   Result<> SetImpairments(const Impairments& impairments) override;
   [[nodiscard]] LinkCounters GetCounters() const override;
   [[nodiscard]] uint64_t GetReceiveCapacity() const override { return link_->GetReceiveCapacity(); }

@@ -133,6 +133,12 @@ MutableBytes UdpLink::ReserveDatagram() {
   return batch_.ReservePlaintext();
 }
 
+const UdpLink::PeerAddress* UdpLink::FindAddress(HostId peer) const {
+  if (IsMember(peer)) return &addresses_[peer];
+  const auto found = learned_addresses_.find(peer);
+  return found != learned_addresses_.end() ? &found->second : nullptr;
+}
+
 Route UdpLink::GetRoute(const DatagramHeader& header) const {
   Route route{.peer = header.peer,
               .dscp = dscp_map_[header.queue],
@@ -140,8 +146,8 @@ Route UdpLink::GetRoute(const DatagramHeader& header) const {
               .may_be_segmented = header.may_be_segmented};
   if (header.to_source_address) {
     route.address = source_address_;
-  } else if (header.peer < addresses_.size()) {
-    const auto& [configured, current] = addresses_[header.peer];
+  } else if (const PeerAddress* address = FindAddress(header.peer)) {
+    const auto& [configured, current] = *address;
     route.address = header.to_configured_address ? configured.value_or(current) : current;
   }
   return route;
@@ -163,30 +169,34 @@ void UdpLink::SendCopy(const Route& route, Bytes plaintext, std::optional<uint32
 }
 
 void UdpLink::AdoptSourceAddress(HostId peer) {
-  if (peer < addresses_.size()) addresses_[peer].current = source_address_;
+  GetAddress(peer).current = source_address_;
 }
 
 void UdpLink::RestoreConfiguredAddress(HostId peer) {
-  if (peer >= addresses_.size()) return;
-  auto& [configured, current] = addresses_[peer];
+  auto& [configured, current] = GetAddress(peer);
   if (configured && configured->GetPort() != 0) current = *configured;
 }
 
 bool UdpLink::IsFromConfiguredAddress(HostId peer) const {
-  return peer >= addresses_.size() || addresses_[peer].configured == source_address_;
+  const PeerAddress* address = FindAddress(peer);
+  return address == nullptr || !address->configured || address->configured == source_address_;
 }
 
 bool UdpLink::RefreshAddress(HostId peer) {
   if (resolver_) resolver_->Refresh(peer);
-  if (peer >= addresses_.size()) return false;
-  const auto& [configured, current] = addresses_[peer];
+  if (learned_resolver_) learned_resolver_->Refresh(peer);
+  const auto& [configured, current] = GetAddress(peer);
   return configured && configured->GetPort() != 0 && *configured != current;
 }
 
 Time UdpLink::Flush(Time now) {
   if (resolver_) {
     for (const auto& [host, address] : resolver_->TakeAddresses())
-      SetConfiguredAddress(host, address);
+      SetConfiguredAddress(addresses_[host], address);
+  }
+  if (learned_resolver_) {
+    for (const auto& [host, address] : learned_resolver_->TakeAddresses())
+      SetLearnedAddress(host, address);
   }
   if (!batch_.IsEmpty()) SubmitBatch(now);
   return HasUndelivered() ? now : kNever;
@@ -205,8 +215,7 @@ void UdpLink::SubmitBatch(Time now) {
   }
 }
 
-void UdpLink::SetConfiguredAddress(size_t host, const std::optional<SocketAddress>& configured) {
-  PeerAddress& address = addresses_[host];
+void UdpLink::SetConfiguredAddress(PeerAddress& address, const std::optional<SocketAddress>& configured) {
   // A name that stopped resolving keeps its last address.
   const bool is_unresolved = configured && configured->GetPort() == 0 && address.configured;
   if (configured != address.configured && !is_unresolved) {
@@ -214,11 +223,40 @@ void UdpLink::SetConfiguredAddress(size_t host, const std::optional<SocketAddres
   }
 }
 
+// A handshake that precedes the peer's first record has shown an address that works.
+void UdpLink::SetLearnedAddress(HostId peer, const SocketAddress& configured) {
+  PeerAddress& address = learned_addresses_[peer];
+  if (!address.configured && address.current.GetPort() != 0) address.configured = configured;
+  SetConfiguredAddress(address, configured);
+}
+
+void UdpLink::SetPeerAddress(HostId peer, std::string_view address) {
+  const Result<Endpoint> endpoint = ParseEndpoint(address);
+  if (!endpoint) return;
+  if (const std::optional<SocketAddress> numeric = ParseNumericAddress(*endpoint)) {
+    if (learned_resolver_) learned_resolver_->SetName(peer, std::nullopt);
+    return SetLearnedAddress(peer, *numeric);
+  }
+  const ScopedSignalBlock signal_block;  // The resolver starts threads.
+  if (!learned_resolver_) {
+    learned_resolver_.emplace(std::map<HostId, Endpoint>(), GetBoundAddress().GetFamily(),
+                              [this](std::string_view text) { socket_->LogWarning(text); });
+  }
+  learned_resolver_->SetName(peer, *endpoint);
+}
+
+void UdpLink::SetIdentity(HostId host, BootId boot_id) {
+  Flush(Clock::now());
+  if (send_thread_) send_thread_->WaitUntilIdle();
+  sender_.SetIdentity(host, boot_id);
+  receiver_.SetHost(host);
+}
+
 void UdpLink::SetPeers(LinkPeers peers) {
   resolver_ = std::move(peers.resolver);
   addresses_.resize(peers.addresses.size());
   for (size_t host = 0; host < addresses_.size(); ++host)
-    SetConfiguredAddress(host, peers.addresses[host]);
+    SetConfiguredAddress(addresses_[host], peers.addresses[host]);
   if (const ClusterKey* key = peers.keyring.FindKey(peers.keyring.active_id)) {
     if (send_thread_) send_thread_->WaitUntilIdle();
     sender_.SetKey(*key);

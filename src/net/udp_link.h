@@ -23,6 +23,8 @@ class UdpLink final : public Link {
   bool RefreshAddress(HostId peer) override;
   Time Flush(Time now) override;
   void SetPeers(LinkPeers peers) override;
+  void SetPeerAddress(HostId peer, std::string_view address) override;
+  void SetIdentity(HostId host, BootId boot_id) override;
   Result<> SetImpairments(const Impairments& impairments) override;
   [[nodiscard]] LinkCounters GetCounters() const override;
   [[nodiscard]] uint64_t GetReceiveCapacity() const override;
@@ -50,7 +52,16 @@ class UdpLink final : public Link {
   [[nodiscard]] bool HasUndelivered() const {
     return receive_thread_ && receive_thread_->HasUndelivered();
   }
-  void SetConfiguredAddress(size_t host, const std::optional<SocketAddress>& configured);
+  [[nodiscard]] bool IsMember(HostId peer) const {
+    return peer < addresses_.size() && addresses_[peer].configured;
+  }
+  // Null if the peer has no address.
+  [[nodiscard]] const PeerAddress* FindAddress(HostId peer) const;
+  PeerAddress& GetAddress(HostId peer) {
+    return IsMember(peer) ? addresses_[peer] : learned_addresses_[peer];
+  }
+  static void SetConfiguredAddress(PeerAddress& address, const std::optional<SocketAddress>& configured);
+  void SetLearnedAddress(HostId peer, const SocketAddress& configured);
   bool NeedsThread(const LoadMeter& load, Time now);
   void SubmitBatch(Time now);
   template <typename Thread, typename... Args>
@@ -60,6 +71,9 @@ class UdpLink final : public Link {
   size_t max_datagram_bytes_;
   uint32_t io_thread_count_;
   std::vector<PeerAddress> addresses_;
+  // Of the peers that are not in the cluster file. The directory supplies their configured ones.
+  absl::flat_hash_map<HostId, PeerAddress> learned_addresses_;
+  std::optional<NameResolver> learned_resolver_;
   SocketAddress source_address_;
   std::shared_ptr<NameResolver> resolver_;
   std::array<uint8_t, kQueueCount> dscp_map_;

@@ -512,6 +512,13 @@ void ClientServer::AnnounceRestart() {
   }
 }
 
+void ClientServer::ChangeIdentity(HostId host, BootId boot_id) {
+  AnnounceRestart();
+  while (!connections_.empty()) CloseConnection(connections_.begin()->first);
+  options_.host = host;
+  options_.boot_id = boot_id;
+}
+
 bool ClientServer::HasUnwrittenReplies() const {
   return std::ranges::any_of(connections_, [](const auto& entry) {
     const Connection& connection = *entry.second;

@@ -81,6 +81,9 @@ class ClientServer {
   // Tells every client that its unfinished gathers may wait for the next incarnation.
   void AnnounceRestart();
 
+  // Announces a restart, and closes every connection. Later ones are told these ids.
+  void ChangeIdentity(HostId host, BootId boot_id);
+
   // False once the sockets have taken every reply.
   [[nodiscard]] bool HasUnwrittenReplies() const;
   [[nodiscard]] size_t GetConnectionCount() const { return connections_.size(); }

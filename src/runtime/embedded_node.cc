@@ -220,4 +220,9 @@ Result<std::unique_ptr<Client>> Client::StartEmbedded(const EmbeddedOptions& nod
                              options);
 }
 
+Result<std::unique_ptr<Client>> Client::JoinCluster(const JoinOptions& node_options,
+                                                    const ClientOptions& options) {
+  return StartEmbeddedClient({.socket_path = node_options.socket_path, .join = node_options}, options);
+}
+
 }  // namespace coflow

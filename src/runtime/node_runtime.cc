@@ -78,6 +78,7 @@ Result<> NodeRuntime::OpenEventSources() {
 }
 
 Result<> NodeRuntime::LoadHost() {
+  if (options_.join) return JoinThroughSeed();
   // A job can change its working directory before a reload.
   if (auto resolved = MakeAbsolute(options_.cluster_file); !resolved) return resolved;
   auto config = LoadClusterConfig(options_.cluster_file);
@@ -153,7 +154,12 @@ Result<> NodeRuntime::OpenNetwork() {
   if (!link) return tl::unexpected(link.error());
   link_ = std::move(*link);
   if (auto attached = link_->Attach(epoll_descriptor_, kLinkToken); !attached) return attached;
+  PrepareJoinResponses();
+  policy_ = CreateDeadlinePolicy();
+  return StartNode();
+}
 
+Result<> NodeRuntime::StartNode() {
   auto node_options = BuildNodeOptions(config_, host_.id);
   if (!node_options) return tl::unexpected(node_options.error());
   node_options->boot_id = boot_id_;
@@ -162,10 +168,10 @@ Result<> NodeRuntime::OpenNetwork() {
   node_options->start_unix_seconds =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
   node_options->socket_buffer_bytes = link_->GetReceiveCapacity();
-  policy_ = CreateDeadlinePolicy();
   now_ = Clock::now();
   node_.emplace(std::move(*node_options), static_cast<Environment&>(*this), store_.get(), *policy_,
                 now_);
+  ReportSeed();
   if (auto failure = store_ ? store_->GetDiskFailure() : std::nullopt)
     return tl::unexpected(std::move(*failure));
   return {};
@@ -224,6 +230,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         // lead's answer would put a watcher's deadline too late. This thread can be
         // descheduled within a batch.
         now_ = Clock::now();
+        if (datagram.peer == kUnknownHost) return HandleJoinRequest(datagram);
         const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence};
         if (Prober::IsProbe(datagram.plaintext)) {
           has_only_messages_ = false;

@@ -19,6 +19,7 @@
 #include "runtime/outcome_history.h"
 #include "runtime/payload_loader.h"
 #include "runtime/runtime_options.h"
+#include "runtime/seed_monitor.h"
 #include "runtime/stamp_log.h"
 #include "runtime/task_queue.h"
 #include "runtime/wake_timer.h"
@@ -113,6 +114,10 @@ class NodeRuntime final : private Environment, private RequestHandler {
     return link_->IsFromConfiguredAddress(peer);
   }
   bool RefreshAddress(HostId peer) override { return link_->RefreshAddress(peer); }
+  void SetPeerAddress(HostId peer, std::string_view address) override {
+    link_->SetPeerAddress(peer, address);
+  }
+  void ReportIdConflict(std::string_view address) override;
   void SendReply(RequestHandle handle, NodeReply reply) override;
   void LogStamp(Time time, const Stamp& stamp);
   void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override {
@@ -139,6 +144,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Result<> OpenStorage();
   Result<> OpenStampLog();
   Result<> OpenNetwork();
+  Result<> StartNode();
   Result<> OpenClientSocket();
   void ServeClients(std::span<const epoll_event> events);
   // Returns when to call it again at the latest.
@@ -152,6 +158,15 @@ class NodeRuntime final : private Environment, private RequestHandler {
   bool ShouldDefer(const GatherRequest& gather);
   // Whether `request` is a Read or a Release that only the next incarnation should answer.
   bool ShouldLeaveUnanswered(ClientId client, const ClientRequest& request);
+
+  // node_runtime_join.cc
+  Result<> JoinThroughSeed();
+  // Tells the link and the node of `last_seed_`.
+  void ReportSeed();
+  void PrepareJoinResponses();
+  void HandleJoinRequest(const ReceivedDatagram& datagram);
+  Result<> TakeAnotherId();
+  [[nodiscard]] nlohmann::json ListDirectory(uint32_t uid, const nlohmann::json& arguments) const;
 
   // node_runtime_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
@@ -194,6 +209,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
   std::vector<ipc::ReplyMessage> local_replies_;
   OutcomeStatistics outcome_statistics_;
   OutcomeHistory outcome_history_;
+  std::optional<SeedResponse> last_seed_;
+  std::string joiner_settings_;
+  Time next_join_refusal_time_;
 
   // Members are destroyed in reverse: each after those that use it.
   WakeTimer timer_;
@@ -215,6 +233,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   std::optional<Node> node_;
   std::optional<ClientServer> clients_;
   std::shared_ptr<void> metrics_server_;
+  std::optional<SeedMonitor> seed_monitor_;  // Only on a joiner.
 
   std::future<void> reload_;  // Valid while a reload runs.
   std::vector<RequestHandle> running_reload_requesters_;

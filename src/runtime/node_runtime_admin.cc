@@ -23,7 +23,7 @@ void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCo
   has_only_messages_ = false;
   const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
                          command == AdminCommand::kListOutcomes ||
-                         command == AdminCommand::kConfirmPeers;
+                         command == AdminCommand::kConfirmPeers || command == AdminCommand::kListDirectory;
   if (!is_public && uid != 0 && uid != geteuid()) {
     return clients_->SendAdminReply(
         handle, MakeError(ErrorCode::kPermissionDenied,
@@ -61,14 +61,20 @@ Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminComma
         if (!host.labels.rack.empty()) hosts.back()["rack"] = host.labels.rack;
         if (!host.labels.zone.empty()) hosts.back()["zone"] = host.labels.zone;
       }
+      if (config_.joiner) {
+        for (const HostInfo& host : ListHosts())
+          hosts.push_back({{"id", host.id}, {"name", host.name}});
+      }
       nlohmann::json listing{{"hosts", std::move(hosts)}};
-      if ((uid == 0 || uid == geteuid()) &&
+      if ((uid == 0 || uid == geteuid()) && !config_.joiner &&
           nlohmann::json::parse(arguments_json, nullptr, false).contains("with_configuration")) {
         listing["configuration"] = FormatClusterConfig(config_);
         listing["has_changed_host"] = config_.GetEffectiveHost(host_.id).value_or(host_) != host_;
       }
       return listing;
     }
+    case AdminCommand::kListDirectory:
+      return ListDirectory(uid, nlohmann::json::parse(arguments_json));
     case AdminCommand::kListOutcomes:
       return outcome_history_.ListOutcomes(Clock::now(), uid,
                                            nlohmann::json::parse(arguments_json));
@@ -108,12 +114,6 @@ HostReport NodeRuntime::TakeRemoteAction(HostAction action) {
   return MakeHostReport(GetInfo(geteuid()));
 }
 
-std::vector<HostInfo> NodeRuntime::ListHosts() const {
-  std::vector<HostInfo> hosts;
-  for (const HostConfig& host : config_.hosts) hosts.push_back({host.id, host.name});
-  return hosts;
-}
-
 Result<> NodeRuntime::SetDiskFaults(const nlohmann::json& arguments) {
   if (!disk_faults_) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -148,6 +148,7 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"pid", getpid()},
       {"uptime_ns", (Clock::now() - start_time_).count()},
       {"is_draining", is_draining_},
+      {"is_joiner", config_.joiner.has_value()},
       {"host_count", config_.hosts.size()},
       {"labels_digest", labels_digest_},
       {"link_mbps", host_.link_mbps},
@@ -229,8 +230,10 @@ void NodeRuntime::StartReload() {
   is_reload_requested_ = false;
   running_reload_requesters_ = std::exchange(next_reload_requesters_, {});
   // Resolving host names can block.
-  const auto load = [this, path = options_.cluster_file, host_id = host_.id] {
-    auto loaded = LoadClusterConfig(path).and_then([host_id](ClusterConfig config) {
+  const auto load = [this, path = options_.cluster_file, host_id = host_.id,
+                     joiner_config = config_.joiner ? std::optional(config_) : std::nullopt] {
+    // A joiner reloads only its key file.
+    auto loaded = (joiner_config ? *joiner_config : LoadClusterConfig(path)).and_then([host_id](ClusterConfig config) {
       const auto log = [](std::string_view text) { LogEvent(spdlog::level::warn, "reload", text); };
       return BuildLinkPeers(config, host_id, log).map([&](LinkPeers peers) {
         auto membership = BuildMembership(config);
@@ -294,7 +297,8 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
              fmt::format("this host is bound to {}, and needs a restart to bind {}",
                          FormatAddress(link_->GetBoundAddress()), FormatAddress(*address)));
   }
-  loaded.membership->link_mbps[host_.id] = host_.link_mbps;
+  if (!config_.joiner) loaded.membership->link_mbps[host_.id] = host_.link_mbps;
+  if (seed_monitor_) seed_monitor_->SetKeyring(loaded.peers.keyring);
   if (file_system_) {
     executor_->Submit(IoLane::kBlob,
                       {[file_system = file_system_, owner = host_, keyring = loaded.peers.keyring] {
@@ -305,6 +309,7 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   link_->SetPeers(std::move(loaded.peers));
   now_ = Clock::now();
   node_->SetMembership(now_, std::move(loaded.membership));
+  node_->SetLabels(now_, host_.labels);
   return needs_restart;
 }
 

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
+
+#include "coflow/client.h"
 
 namespace coflow {
 
@@ -14,6 +17,7 @@ struct RuntimeOptions {
   // Records each priority that this host stamps, as evidence for a checker. Off because the file
   // grows without bound; turn it on in fault tests. See journal/threading.md.
   std::string stamp_log;
+  std::optional<JoinOptions> join;  // In place of the cluster file, the host and the directory.
   bool is_embedded = false;  // The node shares its process with a job.
 };
 

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "wire/directory_frames.h"
 #include "wire/gather_frames.h"
 #include "wire/peer_frames.h"
 #include "wire/port_frames.h"
@@ -21,6 +22,6 @@ using Frame = std::variant<
     WitnessOpenFrame, WitnessStateFrame, WitnessWriteFrame, WitnessAckFrame, WitnessScanFrame,
     WitnessPageFrame, WitnessNoticeFrame, CopyLossFrame, HandlerOverrunFrame, CopyHandoverFrame,
     CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame, LegacyCopiesFrame,
-    ShutdownFrame, CopyTombstonesFrame, OutlierFrame, PortProbeFrame>;
+    ShutdownFrame, CopyTombstonesFrame, OutlierFrame, PortProbeFrame, RecordFrame, DirectoryDigestFrame, RecordQueryFrame, RecordPageFrame>;
 
 }  // namespace coflow

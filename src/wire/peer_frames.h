@@ -18,6 +18,9 @@ enum class Capability : uint8_t {
   kSourcePorts,   // A datagram's source port need not be the port on which its host receives.
   kManyMoves,     // A coflow can have more than kMaxLegacyMoveCount moves.
   kCoalescing,    // A datagram can have several parts; see datagram_parts.h.
+  kDirectory,     // The frames of directory_frames.h, and joiners.
+  // The directory is in use. A node sets this bit from then on; it is not in kOwnCapabilities.
+  kActiveDirectory,
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {
@@ -27,7 +30,7 @@ constexpr uint64_t GetCapabilityBit(Capability capability) {
 inline constexpr uint64_t kOwnCapabilities =
     GetCapabilityBit(Capability::kDirectoryIds) | GetCapabilityBit(Capability::kHostHealth) |
     GetCapabilityBit(Capability::kSourcePorts) | GetCapabilityBit(Capability::kManyMoves) |
-    GetCapabilityBit(Capability::kCoalescing);
+    GetCapabilityBit(Capability::kCoalescing) | GetCapabilityBit(Capability::kDirectory);
 
 // Asks for a Pong: to verify an incarnation, or to measure the path.
 struct PingFrame {

@@ -1,68 +1,212 @@
 #include "core/directory/directory.h"
 
-#include "base/error.h"
-
 namespace coflow {
+namespace {
 
-Directory::Directory(NodeServices& services, Transmitter& /*transmitter*/, Peers& /*peers*/)
-    : services_(services), publication_timer_(services.timers, [this] {
-        for (const auto& callback : std::exchange(publication_callbacks_, {})) callback();
-      }) {}
+// A starting host takes the cluster's directory for inactive after this many handshakes, or after
+// this time.
+constexpr size_t kSearchPeerCount = 16;
+constexpr Duration kSearchTimeout = 200ms;
+// Hosts that start together would otherwise wait for each other's load.
+constexpr int kMaxLoadAttemptCount = 4;
+constexpr Duration kLoadRetryDelay = 25ms;
+constexpr size_t kDirectoryPageBytes = 32 << 10;
+constexpr BucketSet kAllBuckets = ~BucketSet{0};
 
-std::vector<ShardRegistration> Directory::ListOwnRegistrations() const {
-  std::vector<ShardRegistration> list;
-  for (const auto& [id, registration] : registrations_) list.push_back(registration);
-  return list;
+}  // namespace
+
+Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& peers)
+    : services_(services),
+      peers_(peers),
+      transport_(services, transmitter, peers),
+      puller_(services, transmitter, store_, transport_,
+              [this](PullResult result) { HandlePullEnd(result); }) {
+  const NodeOptions& options = services.options;
+  if (options.joiner_link_mbps) {
+    // The driver reports the seeds before the first Poll.
+    Activate(std::nullopt);
+    load_timer_.Set(services.now);
+  } else if (options.get_verified_boot_id || options.membership->link_mbps.size() == 1) {
+    load_state_ = LoadState::kLoaded;
+  } else {
+    load_timer_.Set(services.now + kSearchTimeout);
+  }
+}
+
+void Directory::Activate(std::optional<HostId> source) {
+  if (source) {
+    load_source_ = *source;
+    if (!is_active_ || load_state_ == LoadState::kSearching) {
+      load_state_ = LoadState::kLoading;
+      load_timer_.Set(services_.now);
+    }
+  }
+  if (std::exchange(is_active_, true)) return;
+  peers_.AddCapability(Capability::kActiveDirectory);
+  for (size_t id = 0; id < services_.options.membership->link_mbps.size(); ++id)
+    ExpectHost(static_cast<HostId>(id));
+  own_record_.Store();
+  if (IsLoaded()) own_record_.StartPublishing();
+  heartbeat_timer_.SetLazily(services_.now + services_.AddJitter(kDigestInterval));
+}
+
+void Directory::ContinueLoad() {
+  if (load_state_ == LoadState::kSearching) return FinishLoad();
+  ++load_attempt_count_;
+  puller_.StartPull(load_source_, kAllBuckets);
+}
+
+void Directory::HandlePullEnd(PullResult result) {
+  if (IsLoaded()) return;
+  if (result == PullResult::kComplete || load_attempt_count_ == kMaxLoadAttemptCount)
+    return FinishLoad();
+  // The records so far name other sources.
+  if (result == PullResult::kFailed && rings_.GetHostCount() > 0)
+    load_source_ = rings_.GetSuccessor(load_attempt_count_ % kRingCount);
+  load_timer_.Set(services_.now + kLoadRetryDelay);
+}
+
+void Directory::FinishLoad() {
+  load_timer_.Stop();
+  load_state_ = LoadState::kLoaded;
+  if (is_active_) own_record_.StartPublishing();
+  if (on_loaded_) on_loaded_();
+}
+
+void Directory::HandleIncarnation(HostId peer) {
+  if (peers_.HasCapability(peer, Capability::kActiveDirectory)) {
+    Activate(peer);
+  } else if (load_state_ == LoadState::kSearching) {
+    const size_t peer_count = services_.options.membership->link_mbps.size() - 1;
+    if (++inactive_peer_count_ >= std::min(peer_count, kSearchPeerCount))
+      load_timer_.Set(services_.now);
+  }
+  if (is_active_) ExpectHost(peer);
+}
+
+void Directory::ExpectHost(HostId host) {
+  if (services_.options.membership->Contains(host) && !store_.IsLive(host) &&
+      peers_.HasCapability(host, Capability::kDirectory)) {
+    table_.AddExpectedHost(host);
+  }
+}
+
+void Directory::HandleSeed(HostId seed) {
+  if (seed == services_.options.host) return;
+  table_.AddSeed(seed);
+  Activate(seed);
+  if (IsLoaded() && !store_.IsLive(seed)) SendDigest(seed, /*is_response=*/false);
 }
 
 Result<> Directory::SetRegistration(uint64_t id, ShardRegistration registration) {
-  size_t user_bytes = Encode(registration).size();
-  size_t total_bytes = user_bytes;
-  for (const auto& [other_id, other] : registrations_) {
-    const size_t size = other_id == id ? 0 : Encode(other).size();
-    total_bytes += size;
-    if (other.owner_uid == registration.owner_uid) user_bytes += size;
-  }
-  if (user_bytes > kMaxUserRecordBytes || total_bytes > kMaxRecordBytes) {
-    return MakeError(ErrorCode::kResourceExhausted,
-                     "the registrations on host {} would take {} bytes, and {} of them for uid {}; "
-                     "the limits are {} and {}",
-                     services_.options.host, total_bytes, user_bytes, registration.owner_uid,
-                     kMaxRecordBytes, kMaxUserRecordBytes);
-  }
-  const std::vector<ShardRegistration> old_list = ListOwnRegistrations();
-  registrations_[id] = std::move(registration);
-  index_.ReplaceRegistrations(services_.now, services_.options.host, old_list,
-                              ListOwnRegistrations());
-  ++change_count_;
-  return {};
+  return own_record_.SetRegistration(id, std::move(registration)).map([this] {
+    is_active_ ? own_record_.Store() : Activate(std::nullopt);
+  });
 }
 
 void Directory::RemoveRegistration(uint64_t id) {
-  const std::vector<ShardRegistration> old_list = ListOwnRegistrations();
-  if (registrations_.erase(id) == 0) return;
-  index_.ReplaceRegistrations(services_.now, services_.options.host, old_list,
-                              ListOwnRegistrations());
-  ++change_count_;
+  if (own_record_.RemoveRegistration(id)) own_record_.Store();
 }
 
-void Directory::RunWhenPublished(std::function<void()> callback) {
-  publication_callbacks_.push_back(std::move(callback));
-  publication_timer_.Set(services_.now);
+void Directory::HandleLabels() {
+  if (is_active_) own_record_.Store();
 }
 
-const ServiceEntry* Directory::FindService(uint32_t owner_uid, std::string_view service) {
-  return index_.FindService(owner_uid, service);
+void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& frame) {
+  Activate(origin.peer);
+  puller_.CountFrame(origin.peer, frame);
+  const bool is_own = frame.host == services_.options.host;
+  const bool is_pushed = frame.request_id == 0;
+  if (is_own && frame.version.boot_id == services_.options.boot_id &&
+      frame.version.state == RecordState::kLive) {
+    if (is_pushed) own_record_.HandleEcho(origin.peer, frame.version.sequence);
+    return;
+  }
+  if (is_own || table_.IsNewer(frame.host, frame.version)) {
+    std::optional<std::vector<std::byte>> bytes = transport_.AssembleRecord(frame);
+    if (!bytes) return;
+    if (is_own) return own_record_.HandleRival(frame.version, *bytes);
+    if (!table_.MergeRecord(frame.host, frame.version, std::move(*bytes))) {
+      ++services_.metrics.malformed_datagrams;
+    } else if (is_pushed || IsLoaded()) {
+      pusher_.QueueRecord(frame.host, origin.peer);
+    }
+    return;
+  }
+  const StoredRecord* stored = store_.Find(frame.host);
+  if (stored == nullptr || !is_pushed) return;
+  if (stored->version == frame.version) {
+    // The load has brought it first, and has not passed it on.
+    pusher_.QueueRecord(frame.host, origin.peer);
+  } else if (frame.host == origin.peer && frame.part_index == 0) {
+    CorrectPeer(origin.peer, frame.version);
+  }
 }
 
-bool Directory::ContainsHost(HostId host) const {
-  return services_.options.membership->Contains(host);
+// The peer then refutes a suspicion, outranks an earlier incarnation, or gives up its id.
+void Directory::CorrectPeer(HostId peer, const RecordVersion& version) {
+  const StoredRecord* stored = store_.Find(peer);
+  if (stored == nullptr || stored->version <= version) return;
+  RecordTransport::SentSize sent;
+  transport_.PostRecord(peer, peer, *stored, 0, sent);
 }
 
-bool Directory::IsInOwnZone(HostId host) const {
-  const FailureDomains& domains = services_.options.membership->domains;
-  return domains.GetZone(host) != kNoZone &&
-         domains.GetZone(host) == domains.GetZone(services_.options.host);
+// Changes that are on their way differ in one comparison, and those that were missed in the next
+// too. A peer without a live record may have been cut off, and then both lack much.
+void Directory::HandleFrame(const DatagramOrigin& origin, const DirectoryDigestFrame& frame) {
+  Activate(origin.peer);
+  if (!IsLoaded()) return;
+  CorrectPeer(origin.peer, {frame.sequence, origin.boot_id});
+  BucketSet buckets = 0;
+  for (size_t index = 0; index < kBucketCount; ++index)
+    buckets |= BucketSet{frame.digests[index] != store_.GetDigests()[index]} << index;
+  const bool is_lost = !store_.IsLive(origin.peer);
+  if (is_lost && !frame.is_response) SendDigest(origin.peer, /*is_response=*/true);
+  if (!is_lost && !frame.is_response) buckets &= std::exchange(differing_buckets_, buckets);
+  if (buckets != 0 && !puller_.IsPulling()) puller_.StartPull(origin.peer, buckets);
+}
+
+// A joiner's query says nothing about the directory, which it has yet to load.
+void Directory::HandleFrame(const DatagramOrigin& origin, const RecordQueryFrame& frame) {
+  Activate(std::nullopt);
+  puller_.HandleQuery(origin.peer, frame, IsLoaded());
+}
+
+void Directory::SendDigest(HostId peer, bool is_response) {
+  transport_.PostFrame(peer, DirectoryDigestFrame{own_record_.GetVersion().sequence, is_response,
+                                                  store_.GetDigests()});
+}
+
+void Directory::SendHeartbeat() {
+  heartbeat_timer_.SetLazily(services_.now + kDigestInterval);
+  if (!IsLoaded()) return;
+  if (rings_.GetHostCount() > 0)
+    SendDigest(rings_.GetSuccessor(++heartbeat_count_ % kRingCount), /*is_response=*/false);
+  if (const std::optional<HostId> host = table_.DrawLostHost())
+    SendDigest(*host, /*is_response=*/false);
+  detector_.CheckPredecessors();
+}
+
+void Directory::SuspectHost(HostId host) {
+  ++services_.metrics.directory_suspicions;
+  RecordVersion version = store_.Find(host)->version;
+  version.state = RecordState::kSuspected;
+  table_.MergeRecord(host, version, {});
+  pusher_.QueueRecord(host, services_.options.host);
+}
+
+DirectoryPage Directory::ListHosts(HostId cursor) const {
+  DirectoryPage page{.is_loaded = IsLoaded()};
+  size_t byte_count = 0;
+  page.cursor = store_.VisitRecords(kAllBuckets, cursor, [&](HostId host, const auto& stored) {
+    constexpr size_t kHostCostBytes = 256;
+    if (byte_count >= kDirectoryPageBytes) return false;
+    byte_count += kHostCostBytes + stored.bytes.size();
+    if (services_.published_hosts.contains(host))
+      page.hosts.push_back({host, !stored.IsLive(), *DecodeHostRecord(stored.bytes)});
+    return true;
+  });
+  return page;
 }
 
 }  // namespace coflow

@@ -1,9 +1,15 @@
 // This host's copy of the directory, in which each host publishes one record; see
 // docs/directory.md. Look-ups are local, and may be outdated.
+//
+// The directory is inactive, and sends nothing, until this host joins, has a registration, or meets
+// a host whose directory is active. It then loads the records from that host, and gossips.
 #pragma once
 
-#include "core/directory/shard_index.h"
-#include "core/peer/peers.h"
+#include "core/directory/directory_page.h"
+#include "core/directory/id_allocator.h"
+#include "core/directory/own_record.h"
+#include "core/directory/record_puller.h"
+#include "core/directory/silence_detector.h"
 
 namespace coflow {
 
@@ -18,33 +24,98 @@ class Directory {
   void RemoveRegistration(uint64_t id);
   // Runs `callback` from a timer, once the other hosts very probably have this host's current
   // registrations, and after 2 s at the latest.
-  void RunWhenPublished(std::function<void()> callback);
+  void RunWhenPublished(std::function<void()> callback) {
+    own_record_.RunWhenPublished(std::move(callback));
+  }
 
   // Null if no host serves a shard of the service. Valid until the node's next input or timer.
-  const ServiceEntry* FindService(uint32_t owner_uid, std::string_view service);
+  const ServiceEntry* FindService(uint32_t owner_uid, std::string_view service) {
+    return table_.FindService(owner_uid, service);
+  }
   // Increases whenever the result of a look-up may have changed.
-  [[nodiscard]] uint64_t GetChangeCount() const { return change_count_; }
+  [[nodiscard]] uint64_t GetChangeCount() const { return table_.GetChangeCount(); }
   // While this is false, look-ups may lack hosts that have served for a long time. A lead must then
   // hold its gathers by shard id. `callback` runs each time that it becomes true.
-  [[nodiscard]] bool IsLoaded() const { return is_loaded_; }
+  [[nodiscard]] bool IsLoaded() const { return load_state_ == LoadState::kLoaded; }
   void SetLoadCallback(std::function<void()> callback) { on_loaded_ = std::move(callback); }
 
   // Whether `host` is this host, is in the cluster file, or has joined.
-  [[nodiscard]] bool ContainsHost(HostId host) const;
+  [[nodiscard]] bool ContainsHost(HostId host) const {
+    return services_.options.membership->Contains(host) || services_.published_hosts.contains(host);
+  }
   // False if either host has no zone.
-  [[nodiscard]] bool IsInOwnZone(HostId host) const;
+  [[nodiscard]] bool IsInOwnZone(HostId host) const {
+    return services_.ShareZone(host, services_.options.host);
+  }
+
+  void HandleFrame(const DatagramOrigin& origin, const RecordFrame& frame);
+  void HandleFrame(const DatagramOrigin& origin, const DirectoryDigestFrame& frame);
+  void HandleFrame(const DatagramOrigin& origin, const RecordQueryFrame& frame);
+  void HandleFrame(const DatagramOrigin& origin, const RecordPageFrame& frame) {
+    puller_.HandlePage(origin.peer, frame);
+  }
+  void HandleIncarnation(HostId peer);
+  void HandleMembership() { table_.HandleMembership(); }
+  // Call after this host's labels have changed.
+  void HandleLabels();
+  // `seed` has answered at the address through which this host joins.
+  void HandleSeed(HostId seed);
+  void AnnounceShutdown() { own_record_.Withdraw(); }
+
+  std::optional<HostId> OfferId(std::string_view address, uint64_t first_attempt) {
+    return id_allocator_.OfferId(address, first_attempt);
+  }
+  // The first page has the cursor 0.
+  [[nodiscard]] DirectoryPage ListHosts(HostId cursor) const;
 
  private:
-  [[nodiscard]] std::vector<ShardRegistration> ListOwnRegistrations() const;
+  enum class LoadState : uint8_t {
+    kSearching,  // The first handshakes will show whether another host's directory is active.
+    kLoading,
+    kLoaded,
+  };
+
+  // `source` has an active directory; absent if this host is the cause.
+  void Activate(std::optional<HostId> source);
+  // Gossips with `host` until it has a record, if it is in the cluster file and is able to.
+  void ExpectHost(HostId host);
+  void ContinueLoad();
+  void HandlePullEnd(PullResult result);
+  void FinishLoad();
+  // Sends `peer` the stored record of itself, if that outranks the `version` that it has stated.
+  void CorrectPeer(HostId peer, const RecordVersion& version);
+  void SendDigest(HostId peer, bool is_response);
+  void SendHeartbeat();
+  void SuspectHost(HostId host);
 
   NodeServices& services_;
-  ShardIndex index_;
-  std::map<uint64_t, ShardRegistration> registrations_;
-  uint64_t change_count_ = 0;
-  bool is_loaded_ = true;
+  Peers& peers_;
+  RecordStore store_;
+  GossipRings rings_{services_.options.host};
+  RecordTransport transport_;
+  RecordPusher pusher_{services_, store_, transport_};
+  RecordPuller puller_;
+  HostTable table_{services_, peers_, store_, rings_, pusher_};
+  OwnRecord own_record_{services_, store_, rings_, pusher_, table_};
+  SilenceDetector detector_{services_, peers_, store_, rings_,
+                            [this](HostId host) { SuspectHost(host); }};
+  IdAllocator id_allocator_{services_, store_};
+  bool is_active_ = false;
+  LoadState load_state_ = LoadState::kSearching;
+  HostId load_source_ = kUnknownHost;  // The last host that has shown an active directory.
+  int load_attempt_count_ = 0;
+  size_t inactive_peer_count_ = 0;
+  size_t heartbeat_count_ = 0;
+  BucketSet differing_buckets_ = 0;  // In the last comparison.
   std::function<void()> on_loaded_;
-  std::vector<std::function<void()>> publication_callbacks_;
-  Timer publication_timer_;
+  Timer load_timer_{services_.timers, [this] { ContinueLoad(); }};
+  Timer heartbeat_timer_{services_.timers, [this] { SendHeartbeat(); }};
+};
+
+// A frame that only the directory uses.
+template <typename Message>
+concept DirectoryFrame = requires(Directory& directory, const Message& frame) {
+  directory.HandleFrame(DatagramOrigin(), frame);
 };
 
 }  // namespace coflow

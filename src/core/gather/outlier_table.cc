@@ -49,7 +49,7 @@ std::optional<Duration> OutlierTable::FindRecentDelay(const OutlierKey& key) con
 }
 
 bool OutlierTable::AreMostHostsLate() const {
-  return 2 * late_host_count_ > services_.options.membership->link_mbps.size();
+  return 2 * late_host_count_ > services_.GetHostCount();
 }
 
 size_t OutlierTable::CountOutliers() const {
@@ -118,9 +118,8 @@ void OutlierTable::MergeWitness(Entry& entry, const Evidence& evidence) {
   };
   // An outlier sees everyone else late.
   if (!counts(evidence.time) || Find({*evidence.witness})) return;
-  const FailureDomains& domains = services_.options.membership->domains;
   auto* slot = std::ranges::find_if(entry.witnesses, [&](const OutlierWitness& witness) {
-    return domains.ShareRack(witness.host, *evidence.witness);
+    return services_.ShareRack(witness.host, *evidence.witness);
   });
   if (slot == entry.witnesses.end()) {
     slot = std::ranges::min_element(entry.witnesses, {}, &OutlierWitness::time);

@@ -26,10 +26,9 @@ bool SocketHealth::RecordRead() {
 void SocketHealth::RecordSilence(HostId lead, Duration silence) {
   // An outlier sees everyone else late.
   if (outliers_.Find({lead})) return;
-  const FailureDomains& domains = services_.options.membership->domains;
   auto* const slot =
       std::find_if(witnesses_.begin(), witnesses_.end() - 1,
-                   [&](const auto& witness) { return domains.ShareRack(witness.host, lead); });
+                   [&](const auto& witness) { return services_.ShareRack(witness.host, lead); });
   std::rotate(witnesses_.begin(), slot, slot + 1);
   witnesses_.front() = {lead, services_.now};
   silent_share_ += 1.0 / kSocketHealth.silence_window;

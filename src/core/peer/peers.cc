@@ -209,7 +209,8 @@ size_t Peers::CountUnreachablePeers() const {
   constexpr Duration kMinSilence = 1s;
   return std::ranges::count_if(peers_, [&](const auto& item) {
     const auto& [peer, entry] = item;
-    if (!services_.options.membership->Contains(peer)) return false;
+    if (!services_.options.membership->Contains(peer) && !services_.published_hosts.contains(peer))
+      return false;
     return IsUnreachable(peer) ||
            (entry.unanswered_ping_count == kPingsBeforeAddressRefresh &&
             entry.last_datagram_time < entry.silence_start_time &&
@@ -241,9 +242,14 @@ bool Peers::HandleShutdown(HostId peer) {
 }
 
 void Peers::AnnounceShutdown() {
-  const size_t host_count = services_.options.membership->link_mbps.size();
-  for (size_t index = 0; index < kShutdownFrameCount * host_count; ++index) {
-    const auto peer = static_cast<HostId>(index % host_count);
+  const Membership& membership = *services_.options.membership;
+  std::vector<HostId> hosts(membership.link_mbps.size());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  for (const auto& [host, published] : services_.published_hosts) {
+    if (!membership.Contains(host)) hosts.push_back(host);
+  }
+  for (size_t index = 0; index < kShutdownFrameCount * hosts.size(); ++index) {
+    const HostId peer = hosts[index % hosts.size()];
     if (peer == services_.options.host || GetBootId(peer) == 0 || HasShutDown(peer)) continue;
     transmitter_.Post(peer, ShutdownFrame{});
     transmitter_.FlushPosted();
@@ -302,7 +308,7 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
                  .has_other_address = !services_.environment.IsFromConfiguredAddress(origin.peer),
                  .sent_time = services_.now,
                  .hold_time = services_.socket_delay,
-                 .capabilities = kOwnCapabilities,
+                 .capabilities = capabilities_,
                  .continuity_id = continuity_id_};
   if (!is_verified || entry.state != HandshakeState::kEstablished) {
     entry.last_probe_time = services_.now;

@@ -74,6 +74,7 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] BootId GetBootId(HostId peer) const;
   // Whether that incarnation has announced `capability`. False until it is verified.
   [[nodiscard]] bool HasCapability(HostId peer, Capability capability) const;
+  void AddCapability(Capability capability) { capabilities_ |= GetCapabilityBit(capability); }
   // See PongFrame::continuity_id.
   void SetContinuityId(uint64_t continuity_id) { continuity_id_ = continuity_id; }
   [[nodiscard]] uint64_t GetContinuityId(HostId peer) const {
@@ -221,6 +222,7 @@ class Peers final : private HandshakePacer::Delegate {
   int64_t missing_count_ = 0;
   int64_t fresh_missing_count_ = 0;
   bool has_failed_disk_ = false;
+  uint64_t capabilities_ = kOwnCapabilities;
   uint64_t continuity_id_ = 0;
   Time last_handshake_end_time_ = Time::min();  // Of all peers.
   std::deque<HostId> unprobed_peers_;           // Of RequestConfirmation.

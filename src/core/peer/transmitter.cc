@@ -112,7 +112,7 @@ void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
 void Transmitter::FlushCoalesced() {
   Environment& environment = services_.environment;
   coalescer_.Drain([&](const Coalescer::Datagram& datagram) {
-    if (!services_.options.membership->Contains(datagram.peer)) return;
+    if (!services_.MayBePeer(datagram.peer)) return;
     DatagramHeader header = MakeHeader(datagram.peer, datagram.queue);
     header.has_payload = datagram.queue != kControlQueue;
     coalescer_.WriteDatagram(datagram, environment.ReserveDatagram().data());
@@ -198,7 +198,7 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
   // A nearly full datagram gains nothing from the copy, and may start a run of Data frames.
   if ((HasFrameType<RequestFrame>(frame) || HasFrameType<ReplyFrame>(frame)) &&
       size + kMinCoalescingRoom <= GetMaxPlaintextSize(peer) && peer != services_.options.host &&
-      services_.options.membership->Contains(peer)) {
+      services_.MayBePeer(peer)) {
     if (!coalescer_.HasRoom(size)) FlushCoalesced();
     write(coalescer_.AddPart(peer, queue, size, GetMaxCoalescedSize(peer, payload.size())));
     CountDatagram(queue, size, !payload.empty());
@@ -234,7 +234,7 @@ void Transmitter::Commit(const DatagramHeader& header, size_t size) {
     loopback_.emplace_back(loopback_buffer_.data(), loopback_buffer_.data() + size);
     return;
   }
-  if (!services_.options.membership->Contains(header.peer)) return;
+  if (!services_.MayBePeer(header.peer)) return;
   CountDatagram(header.queue, size, header.has_payload);
   services_.environment.CommitDatagram(header, size);
 }

@@ -19,18 +19,6 @@ void SendProbeFrame(Transmitter& transmitter, HostId peer, const QueueProbeFrame
   transmitter.SendWithPayload(peer, is_measured ? frame.queue : kControlQueue, frame, {});
 }
 
-// A random host is seldom one of the port's busy peers, whose queues are not this port's.
-std::optional<HostId> ChooseRandomPeer(NodeServices& services) {
-  const Membership& membership = *services.options.membership;
-  const size_t id_count = membership.link_mbps.size();
-  const size_t first_id = services.random() % id_count;
-  for (size_t offset = 0; offset < id_count; ++offset) {
-    const auto peer = static_cast<HostId>((first_id + offset) % id_count);
-    if (peer != services.options.host && membership.Contains(peer)) return peer;
-  }
-  return std::nullopt;
-}
-
 Duration ComputeBufferTime(const NodeOptions& options, double mbps) {
   return std::max(ComputeWireTime(options.port_buffer_bytes, mbps), kFabric.min_buffer_time);
 }
@@ -95,7 +83,8 @@ Duration FabricEstimator::GetMaxUnqueuedRtt() const {
 }
 
 void FabricEstimator::SendProbe(PortSide side, uint8_t queue, std::optional<HostId> peer) {
-  if (!peer) peer = ChooseRandomPeer(services_);
+  // A random host is seldom one of the port's busy peers, whose queues are not this port's.
+  if (!peer) peer = services_.ChooseRandomPeer();
   if (!peer) return;
   ++services_.metrics.queue_probes_sent;
   SendProbeFrame(

@@ -1,0 +1,20 @@
+// What the directory reports to an operator.
+#pragma once
+
+#include "wire/host_record.h"
+
+namespace coflow {
+
+struct ListedHost {
+  HostId id = kUnknownHost;
+  bool is_suspected = false;
+  HostRecord record;
+};
+
+struct DirectoryPage {
+  std::vector<ListedHost> hosts;
+  std::optional<HostId> cursor;  // Of the next page; absent after the last.
+  bool is_loaded = false;
+};
+
+}  // namespace coflow

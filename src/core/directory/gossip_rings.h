@@ -1,0 +1,50 @@
+// The neighbours with which this host gossips.
+//
+// Every id has a fixed pseudo-random position on each of a few rings. A host sends to its successor
+// on each ring, and monitors its predecessors. So every host has as many sources as rings, which
+// random targets would not ensure, and the longest path grows with the logarithm of the host count.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+inline constexpr size_t kRingCount = 4;
+
+class GossipRings {
+ public:
+  using Neighbours = absl::InlinedVector<HostId, kRingCount>;
+
+  explicit GossipRings(HostId own_host) : own_host_(own_host) { ResetNeighbours(); }
+
+  // Both return true if a neighbour has changed. The removal of a neighbour visits every host.
+  bool AddHost(HostId host);
+  bool RemoveHost(HostId host);
+
+  // Without this host.
+  [[nodiscard]] size_t GetHostCount() const { return hosts_.size(); }
+  // Each host once.
+  [[nodiscard]] Neighbours ListSuccessors() const { return ListDistinctHosts(successors_); }
+  [[nodiscard]] Neighbours ListPredecessors() const { return ListDistinctHosts(predecessors_); }
+  // Requires another host.
+  [[nodiscard]] HostId GetSuccessor(size_t ring) const { return successors_[ring]; }
+
+ private:
+  using HostsByRing = std::array<HostId, kRingCount>;
+
+  [[nodiscard]] Neighbours ListDistinctHosts(const HostsByRing& hosts) const;
+  void ResetNeighbours();
+  bool UpdateNeighbours(HostId host);
+
+  HostId own_host_;
+  absl::btree_set<HostId> hosts_;
+  HostsByRing successors_{};  // `own_host_` while there is no other host, as is the next.
+  HostsByRing predecessors_{};
+};
+
+}  // namespace coflow

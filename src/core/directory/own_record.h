@@ -1,0 +1,59 @@
+// Writes this host's record, and defends it against other versions with the same host id.
+#pragma once
+
+#include "core/directory/host_table.h"
+#include "core/directory/publication_tracker.h"
+
+namespace coflow {
+
+class OwnRecord {
+ public:
+  OwnRecord(NodeServices& services, RecordStore& store, const GossipRings& rings,
+            RecordPusher& pusher, HostTable& table)
+      : services_(services),
+        store_(store),
+        pusher_(pusher),
+        table_(table),
+        tracker_(services, rings, pusher) {}
+
+  // These change the record only for the next Store.
+  Result<> SetRegistration(uint64_t id, ShardRegistration registration);
+  bool RemoveRegistration(uint64_t id) { return registrations_.erase(id) > 0; }
+  // Makes the current record a new version, which is pushed from StartPublishing on.
+  void Store();
+  // Call once the directory is loaded, and so has shown the versions of earlier incarnations.
+  void StartPublishing();
+  void RunWhenPublished(std::function<void()> callback) {
+    tracker_.RunWhenPublished(std::move(callback));
+  }
+  // Tells the successors of a clean stop.
+  void Withdraw();
+
+  [[nodiscard]] RecordVersion GetVersion() const { return {sequence_, services_.options.boot_id}; }
+  // `peer` has pushed a version that this incarnation wrote.
+  void HandleEcho(HostId peer, uint64_t sequence) { tracker_.HandleEcho(peer, sequence); }
+  // Another host has a suspicion of this one, or a record of another incarnation.
+  void HandleRival(const RecordVersion& version, Bytes bytes);
+
+ private:
+  enum class State : uint8_t { kLoading, kPublishing, kWithdrawn };
+
+  [[nodiscard]] HostRecord BuildRecord() const;
+  [[nodiscard]] bool MustYieldId(const RecordVersion& version, const HostRecord& rival) const;
+
+  NodeServices& services_;
+  RecordStore& store_;
+  RecordPusher& pusher_;
+  HostTable& table_;
+  PublicationTracker tracker_;
+  std::map<uint64_t, ShardRegistration> registrations_;
+  State state_ = State::kLoading;
+  uint64_t sequence_ = 0;
+  RecordVersion rival_version_;  // The greatest.
+  // The previous incarnation's record stays until this time, or until this one has registrations.
+  Time renewal_deadline_ = Time::min();
+  Time next_refutation_time_ = Time::min();
+  Timer timer_{services_.timers, [this] { Store(); }};
+};
+
+}  // namespace coflow

@@ -1,0 +1,73 @@
+#include "core/directory/record_puller.h"
+
+namespace coflow {
+namespace {
+
+// A page leaves in one burst, which the port buffer of its receiver must hold.
+constexpr uint32_t kMaxPageBytes = 32 << 10;
+constexpr uint32_t kMinPageBytes = 1 << 10;
+constexpr Duration kMinPageTimeout = 40ms;
+constexpr int kMaxPageTimeoutCount = 4;
+constexpr int kMaxPageRetryCount = 16;
+
+}  // namespace
+
+void RecordPuller::StartPull(HostId source, BucketSet buckets) {
+  ++services_.metrics.directory_pulls;
+  source_ = source;
+  query_ = {query_.request_id, buckets, 0, kMaxPageBytes};
+  retry_count_ = timeout_count_ = 0;
+  SendQuery();
+}
+
+void RecordPuller::SendQuery() {
+  query_.request_id = query_.request_id % UINT32_MAX + 1;
+  frame_count_ = 0;
+  transport_.PostFrame(source_, query_);
+  const Duration timeout =
+      std::max(kMinPageTimeout, transmitter_.GetRtt().GetRetransmissionTimeout());
+  timer_.Set(services_.now + timeout * (1 << timeout_count_));
+}
+
+void RecordPuller::RetryPage() {
+  if (++retry_count_ > kMaxPageRetryCount) return EndPull(PullResult::kFailed);
+  query_.page_bytes = std::max(query_.page_bytes / 2, kMinPageBytes);
+  SendQuery();
+}
+
+void RecordPuller::HandleTimeout() {
+  ++timeout_count_ > kMaxPageTimeoutCount ? EndPull(PullResult::kFailed) : RetryPage();
+}
+
+void RecordPuller::EndPull(PullResult result) {
+  timer_.Stop();
+  on_end_(result);
+}
+
+void RecordPuller::HandlePage(HostId peer, const RecordPageFrame& frame) {
+  if (!IsPulling() || peer != source_ || frame.request_id != query_.request_id) return;
+  if (frame.frame_count != frame_count_) return RetryPage();
+  if (!frame.next_host)
+    return EndPull(frame.is_loaded ? PullResult::kComplete : PullResult::kSourceNotLoaded);
+  query_.first_host = *frame.next_host;
+  query_.page_bytes = std::min(query_.page_bytes + 2 * kMinPageBytes, kMaxPageBytes);
+  retry_count_ = 0;
+  timeout_count_ = std::max(timeout_count_ - 1, 0);
+  SendQuery();
+}
+
+void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame, bool is_loaded) {
+  const size_t page_bytes = std::clamp(frame.page_bytes, kMinPageBytes, kMaxPageBytes);
+  RecordTransport::SentSize sent;
+  const std::optional<HostId> next_host = store_.VisitRecords(
+      frame.buckets, frame.first_host, [&](HostId host, const StoredRecord& record) {
+        if (sent.byte_count >= page_bytes) return false;
+        transport_.PostRecord(peer, host, record, frame.request_id, sent);
+        return true;
+      });
+  transport_.PostFrame(peer, RecordPageFrame{frame.request_id,
+                                             static_cast<uint32_t>(sent.frame_count), next_host,
+                                             is_loaded});
+}
+
+}  // namespace coflow

@@ -1,0 +1,86 @@
+#include "core/directory/record_pusher.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kBurstBatchCount = 16;
+// A larger backlog continues after kBacklogInterval.
+constexpr size_t kMaxBatchBytes = 8 << 10;
+constexpr Duration kBacklogInterval = 10ms;
+constexpr Duration kReplayTime = 1s;
+constexpr size_t kMaxReplayCount = 256;
+// Older changes are left to the comparison of digests.
+constexpr size_t kMaxLogSize = 1 << 16;
+
+}  // namespace
+
+void RecordPusher::QueueRecord(HostId host, HostId source) {
+  StoredRecord& record = *store_.Find(host);
+  if (record.log_position != 0) return;
+  record.log_position = GetEndPosition();
+  log_.push_back({services_.now, host, source});
+  if (log_.size() > kMaxLogSize) {
+    log_.pop_front();
+    ++first_position_;
+  }
+  ScheduleBatch();
+}
+
+void RecordPusher::SetSuccessors(const GossipRings::Neighbours& successors) {
+  size_t replay_count = 0;
+  while (replay_count < std::min(log_.size(), kMaxReplayCount) &&
+         log_[log_.size() - 1 - replay_count].time > services_.now - kReplayTime) {
+    ++replay_count;
+  }
+  // A backlog that was meant for a previous successor goes to the new one.
+  uint64_t position = GetEndPosition() - replay_count;
+  for (const Successor& successor : successors_)
+    position = std::min(position, successor.next_position);
+  const auto old_successors = successors_;
+  successors_.clear();
+  for (const HostId host : successors) {
+    const auto* found = std::ranges::find(old_successors, host, &Successor::host);
+    successors_.push_back(found != old_successors.end() ? *found : Successor{host, position});
+  }
+  if (position < GetEndPosition()) ScheduleBatch();
+}
+
+void RecordPusher::PostRecord(HostId host) {
+  RecordTransport::SentSize sent;
+  for (const Successor& successor : successors_)
+    transport_.PostRecord(successor.host, host, *store_.Find(host), 0, sent);
+}
+
+bool RecordPusher::IsBatching() const {
+  return full_credit_time_ > services_.now + kBurstBatchCount / 2 * kPushInterval;
+}
+
+void RecordPusher::ScheduleBatch() {
+  if (!timer_.IsSet())
+    timer_.Set(std::max(services_.now, full_credit_time_ - kBurstBatchCount * kPushInterval));
+}
+
+void RecordPusher::SendBatch() {
+  full_credit_time_ = std::min(std::max(full_credit_time_, services_.now),
+                               services_.now + kBurstBatchCount * kPushInterval) +
+                      kPushInterval;
+  uint64_t min_position = GetEndPosition();
+  for (auto& [peer, position] : successors_) {
+    RecordTransport::SentSize sent;
+    for (position = std::max(position, first_position_);
+         position < GetEndPosition() && sent.byte_count < kMaxBatchBytes; ++position) {
+      const Change& change = log_[position - first_position_];
+      const StoredRecord* record = store_.Find(change.host);
+      if (record != nullptr && record->log_position == position &&
+          (peer != change.source || peer == change.host)) {
+        transport_.PostRecord(peer, change.host, *record, 0, sent);
+      }
+    }
+    min_position = std::min(min_position, position);
+  }
+  for (; first_position_ < min_position && log_.size() > kMaxReplayCount; ++first_position_)
+    log_.pop_front();
+  if (min_position < GetEndPosition()) timer_.Set(services_.now + kBacklogInterval);
+}
+
+}  // namespace coflow

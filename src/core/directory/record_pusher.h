@@ -1,0 +1,53 @@
+// Passes each new version of a record on to this host's successors, once and without an
+// acknowledgement. A change leaves at once unless changes are frequent; those leave in batches.
+#pragma once
+
+#include "core/directory/gossip_rings.h"
+#include "core/directory/record_transport.h"
+
+namespace coflow {
+
+// The pause between the batches of frequent changes; see journal/directory-dissemination.md.
+inline constexpr Duration kPushInterval = 125ms;
+
+class RecordPusher {
+ public:
+  RecordPusher(NodeServices& services, RecordStore& store, RecordTransport& transport)
+      : services_(services), store_(store), transport_(transport) {}
+
+  // Ignores a version that it has already queued. `source` has sent it, and does not get it back
+  // unless it is the record's own host.
+  void QueueRecord(HostId host, HostId source);
+  // A new successor also gets the last changes, which its previous sources may not have sent.
+  void SetSuccessors(const GossipRings::Neighbours& successors);
+  // Sends one record to the successors now.
+  void PostRecord(HostId host);
+  // Whether a change may have to wait for a batch, here and so at other hosts too.
+  [[nodiscard]] bool IsBatching() const;
+
+ private:
+  struct Change {
+    Time time;
+    HostId host = kUnknownHost;
+    HostId source = kUnknownHost;
+  };
+  struct Successor {
+    HostId host = kUnknownHost;
+    uint64_t next_position = 0;
+  };
+
+  [[nodiscard]] uint64_t GetEndPosition() const { return first_position_ + log_.size(); }
+  void ScheduleBatch();
+  void SendBatch();
+
+  NodeServices& services_;
+  RecordStore& store_;
+  RecordTransport& transport_;
+  std::deque<Change> log_;
+  uint64_t first_position_ = 1;
+  absl::InlinedVector<Successor, kRingCount> successors_;
+  Time full_credit_time_ = services_.now;  // When the credit for a burst of batches is full again.
+  Timer timer_{services_.timers, [this] { SendBatch(); }};
+};
+
+}  // namespace coflow

@@ -1,0 +1,48 @@
+// Splits records into frames, and puts them together again.
+#pragma once
+
+#include <list>
+
+#include "core/directory/record_store.h"
+#include "core/peer/peers.h"
+
+namespace coflow {
+
+class RecordTransport {
+ public:
+  struct SentSize {
+    size_t frame_count = 0;
+    size_t byte_count = 0;
+  };
+
+  RecordTransport(NodeServices& services, Transmitter& transmitter, Peers& peers)
+      : services_(services), transmitter_(transmitter), peers_(peers) {}
+
+  // Sends nothing to a host that has since been downgraded to release 0.6.0.
+  template <typename Message>
+  void PostFrame(HostId peer, const Message& frame) {
+    if (peers_.GetBootId(peer) != 0 && !peers_.HasCapability(peer, Capability::kDirectory)) return;
+    ++services_.metrics.directory_frames_sent;
+    transmitter_.Post(peer, frame);
+  }
+  // Adds what it sends to `sent`.
+  void PostRecord(HostId peer, HostId host, const StoredRecord& record, uint32_t request_id,
+                  SentSize& sent);
+  // Returns the record's bytes once all of its parts have arrived, from any peers.
+  std::optional<std::vector<std::byte>> AssembleRecord(const RecordFrame& frame);
+
+ private:
+  struct PartialRecord {
+    HostId host = kUnknownHost;
+    RecordVersion version;
+    std::vector<std::byte> bytes;
+    uint64_t missing_parts = 0;  // One bit for each.
+  };
+
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  std::list<PartialRecord> partial_records_;  // Newest first.
+};
+
+}  // namespace coflow
