@@ -92,7 +92,14 @@ class AsyncClient(
     ) -> Self:
         """See `Client.join_cluster`."""
         waiter = LoopWaiter()
-        operation = _base.start_joiner_node(seeds, key_file, (name, rack, zone, bind_address, address), link_mbps, metrics_address, socket_path)
+        operation = _base.start_joiner_node(
+            seeds,
+            key_file,
+            (name, rack, zone, bind_address, address),
+            link_mbps,
+            metrics_address,
+            socket_path,
+        )
         return cls(await waiter.wait_for_reply(operation), waiter)
 
     async def __aenter__(self) -> Self:

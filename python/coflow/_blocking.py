@@ -91,7 +91,14 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         The node runs only gathers. `seeds` is "host:port" of a running node, or several with
         commas between them. If only this node's own address responds, it starts a new cluster.
         """
-        operation = _base.start_joiner_node(seeds, key_file, (name, rack, zone, bind_address, address), link_mbps, metrics_address, socket_path)
+        operation = _base.start_joiner_node(
+            seeds,
+            key_file,
+            (name, rack, zone, bind_address, address),
+            link_mbps,
+            metrics_address,
+            socket_path,
+        )
         client = cls.__new__(cls)
         BaseClient.__init__(client, wait_for_reply(operation))
         return client

@@ -181,12 +181,14 @@ coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
 
 coflow_error coflow_join_cluster(const coflow_join_options* options, coflow_client** client) {
   return RunCall({{"options", options}, {"client", client}}, [&] {
-    const auto copy_text = [](const char* text) { return std::string(text != nullptr ? text : ""); };
-    return Client::JoinCluster({copy_text(options->seeds), copy_text(options->key_file),
-                                copy_text(options->name), copy_text(options->rack),
-                                copy_text(options->zone), copy_text(options->bind_address),
-                                copy_text(options->address), options->link_mbps,
-                                copy_text(options->metrics_address), copy_text(options->socket_path)})
+    const auto copy_text = [](const char* text) {
+      return std::string(text != nullptr ? text : "");
+    };
+    return Client::JoinCluster(
+               {copy_text(options->seeds), copy_text(options->key_file), copy_text(options->name),
+                copy_text(options->rack), copy_text(options->zone),
+                copy_text(options->bind_address), copy_text(options->address), options->link_mbps,
+                copy_text(options->metrics_address), copy_text(options->socket_path)})
         .map([&](std::unique_ptr<Client> started) {
           *client = new coflow_client{std::move(started)};
         });

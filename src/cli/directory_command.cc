@@ -38,7 +38,8 @@ Result<HostRecords> LoadHostRecords(AdminClient& admin) {
 
 // Any user chooses the names of services and versions, so control characters are escaped.
 std::string FormatUserText(const std::string& text) {
-  const bool is_plain = std::ranges::all_of(text, [](char code) { return code > ' ' && code < 127; });
+  const bool is_plain =
+      std::ranges::all_of(text, [](char code) { return code > ' ' && code < 127; });
   return text.empty() ? "-" : is_plain ? text : fmt::format("{:?}", text);
 }
 
@@ -168,7 +169,8 @@ class ShardsCommand final : public DaemonCommand {
                       {"zone", replica.host->at("zone")},
                       {"weight", replica.weight},
                       {"is_suspected", is_suspected}});
-      names.push_back(FormatUserText(replica.host->at("name")) + (is_suspected ? " (suspected)" : ""));
+      names.push_back(FormatUserText(replica.host->at("name")) +
+                      (is_suspected ? " (suspected)" : ""));
     }
     const bool has_too_few = live_count < min_replica_count_;
     output.PrintResult({{"owner_uid", owner_uid},
@@ -203,10 +205,10 @@ class ShardsCommand final : public DaemonCommand {
           short_ids.push_back(shard_id);
       }
       if (short_ids.empty()) continue;
-      problems.push_back(fmt::format("version {:?} of uid {} has fewer than {} live replicas of "
-                                     "the shards {}",
-                                     key.second, key.first, min_replica_count_,
-                                     FormatShardIds(short_ids)));
+      problems.push_back(
+          fmt::format("version {:?} of uid {} has fewer than {} live replicas of "
+                      "the shards {}",
+                      key.second, key.first, min_replica_count_, FormatShardIds(short_ids)));
     }
     if (!output.IsJson()) output.PrintResult({}, FormatTable(rows_));
     for (const std::string& problem : problems) output.PrintNotice(problem);

@@ -92,18 +92,20 @@ class DoctorCommand final : public DaemonCommand {
       return MakeError(ErrorCode::kInvalidArgument, "--timeout must be positive, got 0");
     }
     std::vector<Finding> findings = CheckDaemon(info);
-    std::ranges::copy(CheckDurability(info), std::back_inserter(findings));
+    const bool stores_data = !info.value("is_joiner", false);
+    if (stores_data) std::ranges::copy(CheckDurability(info), std::back_inserter(findings));
     std::ranges::copy(CheckNetwork(info), std::back_inserter(findings));
     const auto peers = SelectPeers(admin, info.at("host_id"), findings);
     if (!peers) return tl::unexpected(peers.error());
     const auto peer_findings = CheckPeers(*peers, MakeProbeFunction(admin), timeout_);
     if (!peer_findings) return tl::unexpected(peer_findings.error());
-    std::ranges::copy(CheckDisk(info.at("data_directory").get<std::string>()),
-                      std::back_inserter(findings));
+    if (stores_data)
+      std::ranges::copy(CheckDisk(info.at("data_directory").get<std::string>()),
+                        std::back_inserter(findings));
     std::ranges::copy(CheckCapacity(info), std::back_inserter(findings));
     std::ranges::copy(*peer_findings, std::back_inserter(findings));
     // A check of some hosts says nothing about the cluster.
-    if (peers_.empty()) {
+    if (peers_.empty() && stores_data) {
       const auto rack_findings = CheckClusterRacks(admin, info.at("host_id"));
       if (!rack_findings) return tl::unexpected(rack_findings.error());
       std::ranges::copy(*rack_findings, std::back_inserter(findings));

@@ -570,7 +570,8 @@ Result<> DaemonConnection::HandleHello(const ipc::Frame& frame) {
   const auto identity = ipc::DecodeDaemonHello(frame);
   if (!identity) return tl::unexpected(identity.error());
   if (identity->host != host_ && std::min(identity->host, GetHostId()) < kFirstJoinerId) {
-    return MakeError(ErrorCode::kUnavailable, "expected host {}, got {}", GetHostId(), identity->host);
+    return MakeError(ErrorCode::kUnavailable, "expected host {}, got {}", GetHostId(),
+                     identity->host);
   }
   host_ = identity->host;
   session_.SetHost(identity->host);

@@ -143,7 +143,7 @@ class DaemonConnection final : public EventHandler,
   const AnchoredPath socket_path_;
   const std::shared_ptr<EventDispatcher> dispatcher_;
   const std::shared_ptr<LocalNode> local_node_;  // Null for a client of coflowd.
-  std::atomic<HostId> host_ = kUnknownHost;  // After Open, only that of a joiner changes.
+  std::atomic<HostId> host_ = kUnknownHost;      // After Open, only that of a joiner changes.
   const Duration reconnect_timeout_;
   const uint32_t max_request_count_;
   const uint64_t max_queued_bytes_;

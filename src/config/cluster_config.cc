@@ -132,7 +132,8 @@ Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, HostId host,
                                  const WarningLogger& log_warning) {
   Result<Keyring> keyring = LoadKeyFile(config.GetKeyFilePath());
   if (!keyring) return tl::unexpected(keyring.error());
-  LinkPeers peers{.keyring = std::move(*keyring), .first_joiner_id = config.joiner ? HostId{0} : kFirstJoinerId};
+  LinkPeers peers{.keyring = std::move(*keyring),
+                  .first_joiner_id = config.joiner ? HostId{0} : kFirstJoinerId};
   peers.addresses.resize(ComputeIdLimit(config));
   std::map<HostId, Endpoint> names;
   for (const HostConfig& peer : config.hosts) {
@@ -157,7 +158,8 @@ std::optional<SocketAddress> FindNewBindAddress(const ClusterConfig& config, con
                                                 const LinkPeers& peers,
                                                 const SocketAddress& bound_address) {
   // A failed look-up of the host's name is no change of its address.
-  if (config.joiner || peers.addresses[host.id].value_or(SocketAddress{}).GetPort() == 0) return std::nullopt;
+  if (config.joiner || peers.addresses[host.id].value_or(SocketAddress{}).GetPort() == 0)
+    return std::nullopt;
   const uint16_t port = bound_address.GetPort();
   const SocketAddress address = ChooseBindAddress(config, host, peers).WithPort(port);
   const bool is_covered =

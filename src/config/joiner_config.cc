@@ -101,8 +101,8 @@ Result<> CheckSeedResult(const JoinOptions& options, const std::filesystem::path
   return MakeError(ErrorCode::kUnavailable,
                    "the seed {:?} has not responded at {} within {} s; a node of release 0.7.0 or "
                    "later must run there. To start a new cluster, bind the seed's address, not {}",
-                   options.seeds, fmt::join(addresses, ", "), kJoinTimeout / std::chrono::seconds(1),
-                   FormatAddress(result.bound_address));
+                   options.seeds, fmt::join(addresses, ", "),
+                   kJoinTimeout / std::chrono::seconds(1), FormatAddress(result.bound_address));
 }
 
 }  // namespace
@@ -112,8 +112,9 @@ Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_por
   if (!host) return tl::unexpected(host.error());
   // A job can change its working directory before a reload.
   std::error_code error;
-  const std::filesystem::path key_file =
-      options.key_file.empty() ? kDefaultKeyFile : std::filesystem::absolute(options.key_file, error);
+  const std::filesystem::path key_file = options.key_file.empty()
+                                             ? kDefaultKeyFile
+                                             : std::filesystem::absolute(options.key_file, error);
   Result<SeedQuery> query = BuildSeedQuery(options, uses_seed_port, key_file);
   if (!query) return tl::unexpected(query.error());
   query->boot_id = boot_id;

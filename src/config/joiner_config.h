@@ -8,8 +8,8 @@
 namespace coflow {
 
 struct JoinedCluster {
-  ClusterConfig config;  // It has `joiner`, and no hosts.
-  SeedQuery query;       // That found the seeds.
+  ClusterConfig config;             // It has `joiner`, and no hosts.
+  SeedQuery query;                  // That found the seeds.
   std::vector<SeedResponse> seeds;  // Empty if this host has started the cluster.
   bool is_seed = false;
 };

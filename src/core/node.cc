@@ -198,8 +198,7 @@ bool Node::AcceptDatagram(Time now, const DatagramOrigin& origin) {
   NodeServices& services = impl_->services;
   services.now = now;
   return origin.peer != services.options.host && origin.boot_id != 0 &&
-         services.MayBePeer(origin.peer) &&
-         impl_->peers.AcceptDatagram(origin, {});
+         services.MayBePeer(origin.peer) && impl_->peers.AcceptDatagram(origin, {});
 }
 
 void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientRequest request) {
@@ -260,6 +259,8 @@ std::optional<HostId> Node::OfferId(Time now, std::string_view address, uint64_t
   impl_->services.now = now;
   return impl_->directory.OfferId(address, first_attempt);
 }
+
+std::vector<HostId> Node::ListContacts() const { return impl_->directory.ListContacts(); }
 
 DirectoryPage Node::ListDirectory(HostId cursor) const {
   return impl_->directory.ListHosts(cursor);

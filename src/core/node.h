@@ -60,6 +60,8 @@ class Node {
   void HandleSeed(Time now, HostId seed);
   // An id for a host that joins at `address`; absent if nearly all are taken. See ComputeJoinerId.
   std::optional<HostId> OfferId(Time now, std::string_view address, uint64_t first_attempt);
+  // A few hosts that are probably running, as the seeds of the node that replaces this one.
+  [[nodiscard]] std::vector<HostId> ListContacts() const;
   // The first page has the cursor 0.
   [[nodiscard]] DirectoryPage ListDirectory(HostId cursor) const;
   // While draining, Open fails with kUnavailable, and new inbound coflows and calls are refused.

@@ -111,8 +111,9 @@ class PeerChecker {
   }
 
   void CheckSettings(const ProbeReplies& replies) {
-    const auto describe = [](const HostSettings& settings) {
-      return fmt::format("{} hosts, DSCP {} and mtu {}", settings.host_count,
+    const auto describe = [is_joiner = settings_.host_count == 0](const HostSettings& settings) {
+      return fmt::format("{}DSCP {} and mtu {}",
+                         is_joiner ? "" : fmt::format("{} hosts, ", settings.host_count),
                          fmt::join(settings.dscp_map, "/"), settings.mtu);
     };
     std::map<std::string, std::vector<HostId>> cluster_problems;

@@ -118,7 +118,7 @@ Result<ProbeResult> Prober::Probe(Link& link, const ProbeRequest& request) {
         request.packet_bytes);
   }
   for (const HostId host : request.hosts) {
-    if (host >= is_member_.size() || !is_member_[host]) {
+    if (!is_member_.empty() && (host >= is_member_.size() || !is_member_[host])) {
       return MakeError(ErrorCode::kInvalidArgument, "host {} is not in the cluster file", host);
     }
   }

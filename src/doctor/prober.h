@@ -18,8 +18,8 @@ inline constexpr size_t kMaxProbeHostCount = 16;
 // The settings that all hosts of a cluster must agree on.
 struct HostSettings {
   uint32_t mtu = 0;
-  uint32_t host_count = 0;
-  uint32_t key_mask = 0;  // Bit i: the host accepts key i.
+  uint32_t host_count = 0;  // In the cluster file; 0 on a joiner.
+  uint32_t key_mask = 0;    // Bit i: the host accepts key i.
   uint32_t active_key_id = 0;
   std::vector<uint8_t> dscp_map;  // From kDemotedQueue to kControlQueue.
   // Of the keys in `key_mask`, by ascending id. Empty for a host that runs 0.5.0.
@@ -85,13 +85,13 @@ class Prober {
   // cluster key, and so may request any action.
   void HandleDatagram(Link& link, const ReceivedDatagram& datagram,
                       absl::FunctionRef<HostReport(HostAction)> take_action);
-  // Sends only to hosts in the cluster file.
+  // Sends only to hosts in the cluster file, unless this host is a joiner.
   Result<ProbeResult> Probe(Link& link, const ProbeRequest& request);
 
  private:
   HostSettings settings_;
-  uint32_t overhead_bytes_ = 0;  // Of an IP packet around a plaintext.
-  std::vector<bool> is_member_;
+  uint32_t overhead_bytes_ = 0;                          // Of an IP packet around a plaintext.
+  std::vector<bool> is_member_;                          // Empty on a joiner.
   std::deque<std::pair<uint64_t, ProbeReply>> replies_;  // With their tokens; oldest first.
 };
 

@@ -5,8 +5,8 @@
 
 namespace coflow {
 
-// Any local user may call kGetInfo, kListHosts, kListOutcomes, kConfirmPeers and kListDirectory; the others need
-// root or the daemon's user.
+// Any local user may call kGetInfo, kListHosts, kListOutcomes, kConfirmPeers and kListDirectory;
+// the others need root or the daemon's user.
 enum class AdminCommand : uint8_t {
   // Result: {"version", "host_name", "host_id", "boot_id", "pid", "uptime_ns", "is_draining",
   // "is_joiner", "host_count", "labels_digest", "link_mbps", "mtu", "data_directory", "is_shaped",

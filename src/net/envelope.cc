@@ -104,7 +104,8 @@ std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram) {
                        origin.boot_id};
 }
 
-void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member, HostId first_joiner_id) {
+void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member,
+                               HostId first_joiner_id) {
   if (keyring.keys != keyring_.keys) {
     peers_.clear();
     joiners_.clear();

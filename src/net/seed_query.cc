@@ -31,8 +31,8 @@ Result<std::vector<SeedAddress>> ResolveSeeds(const SeedQuery& query) {
     if (!addresses) error = addresses.error();
     for (const SocketAddress& address : addresses.value_or(std::vector<SocketAddress>())) {
       // Debian maps a machine's own name to 127.0.1.1, which other machines cannot use.
-      const bool keeps_name = address.IsLoopback() && !ParseNumericAddress(endpoint) &&
-                              addresses->size() == 1;
+      const bool keeps_name =
+          address.IsLoopback() && !ParseNumericAddress(endpoint) && addresses->size() == 1;
       if (std::ranges::count(seeds, address.Unmap(), &SeedAddress::address) > 0) continue;
       seeds.push_back({address.Unmap(), keeps_name
                                             ? fmt::format("{}:{}", endpoint.host, endpoint.port)
@@ -125,7 +125,8 @@ class SeedExchange {
     } else if (auto response = DecodeJoinMessage<JoinResponse>(envelope->plaintext)) {
       if (SeedAddress* seed = FindPendingSeed(response->nonce)) {
         seed->is_done = true;
-        result_.responses.push_back({envelope->peer, seed->address, std::move(*response)});
+        result_.responses.push_back(
+            {envelope->peer, envelope->boot_id, seed->address, std::move(*response)});
       }
     }
   }

@@ -20,6 +20,7 @@ struct SeedQuery {
 
 struct SeedResponse {
   HostId seed = kUnknownHost;
+  BootId boot_id = 0;
   SocketAddress address;
   JoinResponse message;
 };

@@ -168,9 +168,7 @@ void UdpLink::SendCopy(const Route& route, Bytes plaintext, std::optional<uint32
   batch_.Commit(route, plaintext.size(), corrupted_bit);
 }
 
-void UdpLink::AdoptSourceAddress(HostId peer) {
-  GetAddress(peer).current = source_address_;
-}
+void UdpLink::AdoptSourceAddress(HostId peer) { GetAddress(peer).current = source_address_; }
 
 void UdpLink::RestoreConfiguredAddress(HostId peer) {
   auto& [configured, current] = GetAddress(peer);
@@ -215,7 +213,8 @@ void UdpLink::SubmitBatch(Time now) {
   }
 }
 
-void UdpLink::SetConfiguredAddress(PeerAddress& address, const std::optional<SocketAddress>& configured) {
+void UdpLink::SetConfiguredAddress(PeerAddress& address,
+                                   const std::optional<SocketAddress>& configured) {
   // A name that stopped resolving keeps its last address.
   const bool is_unresolved = configured && configured->GetPort() == 0 && address.configured;
   if (configured != address.configured && !is_unresolved) {

@@ -60,7 +60,8 @@ class UdpLink final : public Link {
   PeerAddress& GetAddress(HostId peer) {
     return IsMember(peer) ? addresses_[peer] : learned_addresses_[peer];
   }
-  static void SetConfiguredAddress(PeerAddress& address, const std::optional<SocketAddress>& configured);
+  static void SetConfiguredAddress(PeerAddress& address,
+                                   const std::optional<SocketAddress>& configured);
   void SetLearnedAddress(HostId peer, const SocketAddress& configured);
   bool NeedsThread(const LoadMeter& load, Time now);
   void SubmitBatch(Time now);

@@ -222,7 +222,8 @@ Result<std::unique_ptr<Client>> Client::StartEmbedded(const EmbeddedOptions& nod
 
 Result<std::unique_ptr<Client>> Client::JoinCluster(const JoinOptions& node_options,
                                                     const ClientOptions& options) {
-  return StartEmbeddedClient({.socket_path = node_options.socket_path, .join = node_options}, options);
+  return StartEmbeddedClient({.socket_path = node_options.socket_path, .join = node_options},
+                             options);
 }
 
 }  // namespace coflow

@@ -166,6 +166,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void PrepareJoinResponses();
   void HandleJoinRequest(const ReceivedDatagram& datagram);
   Result<> TakeAnotherId();
+  // Those of the cluster file, or on a joiner those of the directory.
+  [[nodiscard]] size_t CountHosts() const;
   [[nodiscard]] nlohmann::json ListDirectory(uint32_t uid, const nlohmann::json& arguments) const;
 
   // node_runtime_admin.cc

@@ -23,7 +23,8 @@ void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCo
   has_only_messages_ = false;
   const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
                          command == AdminCommand::kListOutcomes ||
-                         command == AdminCommand::kConfirmPeers || command == AdminCommand::kListDirectory;
+                         command == AdminCommand::kConfirmPeers ||
+                         command == AdminCommand::kListDirectory;
   if (!is_public && uid != 0 && uid != geteuid()) {
     return clients_->SendAdminReply(
         handle, MakeError(ErrorCode::kPermissionDenied,
@@ -149,7 +150,7 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"uptime_ns", (Clock::now() - start_time_).count()},
       {"is_draining", is_draining_},
       {"is_joiner", config_.joiner.has_value()},
-      {"host_count", config_.hosts.size()},
+      {"host_count", CountHosts()},
       {"labels_digest", labels_digest_},
       {"link_mbps", host_.link_mbps},
       {"mtu", config_.node.mtu},
@@ -233,15 +234,18 @@ void NodeRuntime::StartReload() {
   const auto load = [this, path = options_.cluster_file, host_id = host_.id,
                      joiner_config = config_.joiner ? std::optional(config_) : std::nullopt] {
     // A joiner reloads only its key file.
-    auto loaded = (joiner_config ? *joiner_config : LoadClusterConfig(path)).and_then([host_id](ClusterConfig config) {
-      const auto log = [](std::string_view text) { LogEvent(spdlog::level::warn, "reload", text); };
-      return BuildLinkPeers(config, host_id, log).map([&](LinkPeers peers) {
-        auto membership = BuildMembership(config);
-        const uint64_t labels_digest = ComputeLabelsDigest(config);
-        return LoadedCluster{std::move(config), std::move(peers), std::move(membership),
-                             labels_digest};
-      });
-    });
+    auto loaded = (joiner_config ? *joiner_config : LoadClusterConfig(path))
+                      .and_then([host_id](ClusterConfig config) {
+                        const auto log = [](std::string_view text) {
+                          LogEvent(spdlog::level::warn, "reload", text);
+                        };
+                        return BuildLinkPeers(config, host_id, log).map([&](LinkPeers peers) {
+                          auto membership = BuildMembership(config);
+                          const uint64_t labels_digest = ComputeLabelsDigest(config);
+                          return LoadedCluster{std::move(config), std::move(peers),
+                                               std::move(membership), labels_digest};
+                        });
+                      });
     tasks_.Post([this, loaded = std::move(loaded)]() mutable { FinishReload(std::move(loaded)); });
   };
   try {
@@ -256,7 +260,7 @@ void NodeRuntime::FinishReload(Result<LoadedCluster> loaded) {
   const Result<bool> applied = std::move(loaded).and_then(
       [this](LoadedCluster cluster) { return ApplyCluster(std::move(cluster)); });
   if (applied) {
-    LogEvent(spdlog::level::info, "reloaded", fmt::format("{} hosts", config_.hosts.size()));
+    LogEvent(spdlog::level::info, "reloaded", fmt::format("{} hosts", CountHosts()));
   } else {
     LogEvent(spdlog::level::err, "reload_failed",
              "the previous configuration stays: " + applied.error().message);

@@ -46,13 +46,17 @@ Result<> NodeRuntime::JoinThroughSeed() {
   if (!options_.is_embedded && options_.socket_path.empty())
     options_.socket_path = host_.socket_path;
   if (!joined->seeds.empty()) last_seed_ = joined->seeds.front();
-  seed_monitor_.emplace(std::move(joined->query), joined->is_seed, [this](const SeedResponse& seed) {
-    tasks_.Post([this, seed] {
-      last_seed_ = seed;
-      ReportSeed();
-      seed_monitor_->SetHostCount(node_->GetMetrics().directory_hosts);
-    });
-  });
+  seed_monitor_.emplace(std::move(joined->query), joined->is_seed,
+                        [this](const SeedResponse& seed) {
+                          tasks_.Post([this, seed] {
+                            last_seed_ = seed;
+                            ReportSeed();
+                            // Two nodes with one id cannot exchange records, and both may be alone.
+                            if (seed.seed == host_.id && seed.boot_id < boot_id_)
+                              ReportIdConflict(FormatAddress(seed.address));
+                            seed_monitor_->SetHostCount(CountHosts());
+                          });
+                        });
   return {};
 }
 
@@ -64,8 +68,8 @@ void NodeRuntime::ReportSeed() {
 }
 
 void NodeRuntime::PrepareJoinResponses() {
-  joiner_settings_ = FormatJoinerSettings(
-      config_, link_->ReserveDatagram().size() - kJoinResponseOverheadBytes);
+  joiner_settings_ =
+      FormatJoinerSettings(config_, link_->ReserveDatagram().size() - kJoinResponseOverheadBytes);
 }
 
 void NodeRuntime::HandleJoinRequest(const ReceivedDatagram& datagram) {
@@ -96,8 +100,8 @@ void NodeRuntime::ReportIdConflict(std::string_view address) {
   LogEvent(spdlog::level::warn, "id_conflict",
            fmt::format("the host at {:?} has joined with id {} too; this one takes another id",
                        address, host_.id));
-  tasks_.Post([this] {
-    if (stop_phase_ != StopPhase::kRunning) return;
+  tasks_.Post([this, boot_id = boot_id_] {
+    if (stop_phase_ != StopPhase::kRunning || boot_id != boot_id_) return;
     if (const Result<> result = TakeAnotherId(); !result)
       LogEvent(spdlog::level::err, "failed", result.error().message);
   });
@@ -109,15 +113,13 @@ Result<> NodeRuntime::TakeAnotherId() {
   if (!boot_id) return tl::unexpected(boot_id.error());
   const std::optional<HostId> id = node_->OfferId(Clock::now(), host_.address, *boot_id);
   if (!id) return MakeError(ErrorCode::kResourceExhausted, "the cluster has no free host id");
-  const DirectoryPage page = node_->ListDirectory(0);
-  const auto contact = std::ranges::find_if(
-      page.hosts, [&](const ListedHost& host) { return host.id != host_.id && !host.is_suspected; });
+  const std::vector<HostId> contacts = node_->ListContacts();
   clients_->ChangeIdentity(*id, *boot_id);
   link_->SetIdentity(*id, *boot_id);
   host_.id = config_.joiner->id = *id;
   boot_id_ = *boot_id;
   return StartNode().map([&] {
-    if (contact != page.hosts.end()) node_->HandleSeed(now_, contact->id);
+    for (const HostId contact : contacts) node_->HandleSeed(now_, contact);
     node_->SetDraining(is_draining_);
     LogEvent(spdlog::level::info, "rejoined", fmt::format("this host now has id {}", host_.id));
   });
@@ -133,6 +135,10 @@ nlohmann::json NodeRuntime::ListDirectory(uint32_t uid, const nlohmann::json& ar
         DescribeHost(host, [&](uint32_t owner_uid) { return sees_all_users || owner_uid == uid; }));
   }
   return listing;
+}
+
+size_t NodeRuntime::CountHosts() const {
+  return config_.joiner ? node_->GetMetrics().directory_hosts : config_.hosts.size();
 }
 
 std::vector<HostInfo> NodeRuntime::ListHosts() const {

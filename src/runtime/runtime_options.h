@@ -18,7 +18,7 @@ struct RuntimeOptions {
   // grows without bound; turn it on in fault tests. See journal/threading.md.
   std::string stamp_log;
   std::optional<JoinOptions> join;  // In place of the cluster file, the host and the directory.
-  bool is_embedded = false;  // The node shares its process with a job.
+  bool is_embedded = false;         // The node shares its process with a job.
 };
 
 }  // namespace coflow

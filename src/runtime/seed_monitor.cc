@@ -33,7 +33,8 @@ struct SeedMonitor::State {
       for (const SeedResponse& response : result.value_or(SeedQueryResult()).responses) {
         if (on_response) on_response(response);
       }
-      interval = std::min(2 * interval, std::max(kMinSeedInterval, host_count * kSeedIntervalPerHost));
+      interval =
+          std::min(2 * interval, std::max(kMinSeedInterval, host_count * kSeedIntervalPerHost));
     }
   }
 

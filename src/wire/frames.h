@@ -22,6 +22,7 @@ using Frame = std::variant<
     WitnessOpenFrame, WitnessStateFrame, WitnessWriteFrame, WitnessAckFrame, WitnessScanFrame,
     WitnessPageFrame, WitnessNoticeFrame, CopyLossFrame, HandlerOverrunFrame, CopyHandoverFrame,
     CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame, LegacyCopiesFrame,
-    ShutdownFrame, CopyTombstonesFrame, OutlierFrame, PortProbeFrame, RecordFrame, DirectoryDigestFrame, RecordQueryFrame, RecordPageFrame>;
+    ShutdownFrame, CopyTombstonesFrame, OutlierFrame, PortProbeFrame, RecordFrame,
+    DirectoryDigestFrame, RecordQueryFrame, RecordPageFrame>;
 
 }  // namespace coflow

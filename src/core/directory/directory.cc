@@ -82,6 +82,12 @@ void Directory::HandleIncarnation(HostId peer) {
       load_timer_.Set(services_.now);
   }
   if (is_active_) ExpectHost(peer);
+  // Two joiners with one id displace each other's verification, which loses their other frames.
+  const StoredRecord* stored = store_.Find(peer);
+  if (stored != nullptr && stored->version.boot_id != peers_.GetBootId(peer) &&
+      !services_.options.membership->Contains(peer)) {
+    CorrectPeer(peer, {});
+  }
 }
 
 void Directory::ExpectHost(HostId host) {
@@ -151,8 +157,21 @@ void Directory::CorrectPeer(HostId peer, const RecordVersion& version) {
   transport_.PostRecord(peer, peer, *stored, 0, sent);
 }
 
-// Changes that are on their way differ in one comparison, and those that were missed in the next
-// too. A peer without a live record may have been cut off, and then both lack much.
+// While changes are frequent, some are always on their way. Those that were missed also differ in
+// the previous comparison: in that with the same peer, if no other has them.
+BucketSet Directory::SelectMissedBuckets(HostId peer, BucketSet buckets) {
+  BucketSet missed_buckets = pusher_.IsBatching() ? 0 : buckets;
+  for (const auto& [host, earlier_buckets] : comparisons_) {
+    if (host == peer || host == comparisons_.back().first)
+      missed_buckets |= buckets & earlier_buckets;
+  }
+  std::erase_if(comparisons_, [peer](const auto& item) { return item.first == peer; });
+  if (comparisons_.size() == 2 * kRingCount) comparisons_.erase(comparisons_.begin());
+  comparisons_.emplace_back(peer, buckets);
+  return missed_buckets;
+}
+
+// A peer without a live record may have been cut off, and then both lack much.
 void Directory::HandleFrame(const DatagramOrigin& origin, const DirectoryDigestFrame& frame) {
   Activate(origin.peer);
   if (!IsLoaded()) return;
@@ -162,7 +181,7 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const DirectoryDigestF
     buckets |= BucketSet{frame.digests[index] != store_.GetDigests()[index]} << index;
   const bool is_lost = !store_.IsLive(origin.peer);
   if (is_lost && !frame.is_response) SendDigest(origin.peer, /*is_response=*/true);
-  if (!is_lost && !frame.is_response) buckets &= std::exchange(differing_buckets_, buckets);
+  if (!is_lost && !frame.is_response) buckets = SelectMissedBuckets(origin.peer, buckets);
   if (buckets != 0 && !puller_.IsPulling()) puller_.StartPull(origin.peer, buckets);
 }
 
@@ -193,6 +212,13 @@ void Directory::SuspectHost(HostId host) {
   version.state = RecordState::kSuspected;
   table_.MergeRecord(host, version, {});
   pusher_.QueueRecord(host, services_.options.host);
+}
+
+std::vector<HostId> Directory::ListContacts() const {
+  const GossipRings::Neighbours successors = rings_.ListSuccessors();
+  std::vector<HostId> hosts(successors.begin(), successors.end());
+  if (load_source_ != kUnknownHost) hosts.push_back(load_source_);
+  return hosts;
 }
 
 DirectoryPage Directory::ListHosts(HostId cursor) const {

@@ -65,6 +65,7 @@ class Directory {
   std::optional<HostId> OfferId(std::string_view address, uint64_t first_attempt) {
     return id_allocator_.OfferId(address, first_attempt);
   }
+  [[nodiscard]] std::vector<HostId> ListContacts() const;
   // The first page has the cursor 0.
   [[nodiscard]] DirectoryPage ListHosts(HostId cursor) const;
 
@@ -84,6 +85,7 @@ class Directory {
   void FinishLoad();
   // Sends `peer` the stored record of itself, if that outranks the `version` that it has stated.
   void CorrectPeer(HostId peer, const RecordVersion& version);
+  BucketSet SelectMissedBuckets(HostId peer, BucketSet buckets);
   void SendDigest(HostId peer, bool is_response);
   void SendHeartbeat();
   void SuspectHost(HostId host);
@@ -106,7 +108,8 @@ class Directory {
   int load_attempt_count_ = 0;
   size_t inactive_peer_count_ = 0;
   size_t heartbeat_count_ = 0;
-  BucketSet differing_buckets_ = 0;  // In the last comparison.
+  // The buckets that differed from the last digests of a few peers; the newest last.
+  std::vector<std::pair<HostId, BucketSet>> comparisons_;
   std::function<void()> on_loaded_;
   Timer load_timer_{services_.timers, [this] { ContinueLoad(); }};
   Timer heartbeat_timer_{services_.timers, [this] { SendHeartbeat(); }};

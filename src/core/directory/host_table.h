@@ -29,8 +29,11 @@ class HostTable {
   bool MergeRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
   // Puts a host of the cluster file on the rings for a short time, although it has no live record.
   void AddExpectedHost(HostId host);
-  // A seed that has departed still counts as lost, since it cannot find the others by itself.
-  void AddSeed(HostId host) { seeds_.insert(host); }
+  // A seed counts as lost even after its departure, since it cannot find the others by itself.
+  void AddSeed(HostId host) {
+    seeds_.insert(host);
+    if (!store_.IsLive(host)) lost_hosts_.insert(host);
+  }
   // Draws a lost host to contact, or none. All hosts together draw each a few times as often as
   // one host calls this.
   std::optional<HostId> DrawLostHost();

@@ -15,8 +15,9 @@ bool IdAllocator::IsFree(HostId host, std::string_view address, uint64_t hash) c
   const Membership& membership = *services_.options.membership;
   if (host == services_.options.host || membership.Contains(host) || membership.IsRemoved(host))
     return false;
-  if (const auto offer = offers_.find(host);
-      offer != offers_.end() && offer->second.address_hash != hash && services_.now < offer->second.expiry) {
+  if (const auto offer = offers_.find(host); offer != offers_.end() &&
+                                             offer->second.address_hash != hash &&
+                                             services_.now < offer->second.expiry) {
     return false;
   }
   const StoredRecord* stored = store_.Find(host);

@@ -24,12 +24,12 @@ Result<> OwnRecord::SetRegistration(uint64_t id, ShardRegistration registration)
     if (other.owner_uid == registration.owner_uid) user_bytes += other_size;
   }
   if (user_bytes > kMaxUserRecordBytes || total_bytes > kMaxRecordBytes) {
-    return MakeError(ErrorCode::kResourceExhausted,
-                     "with {} shard_ids of service {:?}, the record of host {} would take {} bytes, "
-                     "{} of them for uid {}; the limits are {} and {}",
-                     registration.shard_ids.size(), registration.service, services_.options.host,
-                     total_bytes, user_bytes, registration.owner_uid, kMaxRecordBytes,
-                     kMaxUserRecordBytes);
+    return MakeError(
+        ErrorCode::kResourceExhausted,
+        "with {} shard_ids of service {:?}, the record of host {} would take {} bytes, "
+        "{} of them for uid {}; the limits are {} and {}",
+        registration.shard_ids.size(), registration.service, services_.options.host, total_bytes,
+        user_bytes, registration.owner_uid, kMaxRecordBytes, kMaxUserRecordBytes);
   }
   registrations_[id] = std::move(registration);
   return {};
@@ -107,7 +107,8 @@ void OwnRecord::HandleRival(const RecordVersion& version, Bytes bytes) {
     // The bytes of a suspected record are not sent, so it may have registrations too.
     if (!rival || !rival->registrations.empty())
       renewal_deadline_ = services_.node_start_time + kRegistrationRenewalTime;
-  } else if (version > GetVersion()) {
+  } else if (version > GetVersion() ||
+             (rival && rival->address != services_.options.identity.address)) {
     timer_.SetIfEarlier(std::max({services_.now, next_refutation_time_, renewal_deadline_}));
   }
 }

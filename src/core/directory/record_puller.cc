@@ -65,9 +65,9 @@ void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame, bool 
         transport_.PostRecord(peer, host, record, frame.request_id, sent);
         return true;
       });
-  transport_.PostFrame(peer, RecordPageFrame{frame.request_id,
-                                             static_cast<uint32_t>(sent.frame_count), next_host,
-                                             is_loaded});
+  transport_.PostFrame(
+      peer, RecordPageFrame{frame.request_id, static_cast<uint32_t>(sent.frame_count), next_host,
+                            is_loaded});
 }
 
 }  // namespace coflow

@@ -36,13 +36,27 @@ void RecordPusher::SetSuccessors(const GossipRings::Neighbours& successors) {
   uint64_t position = GetEndPosition() - replay_count;
   for (const Successor& successor : successors_)
     position = std::min(position, successor.next_position);
-  const auto old_successors = successors_;
-  successors_.clear();
+  size_t displaced_count = 0;
+  for (Successor& successor : successors_) {
+    if (std::ranges::count(successors, successor.host) > 0) {
+      successor.expiry = kNever;
+    } else if (store_.IsLive(successor.host) && successor.expiry > services_.now &&
+               ++displaced_count <= kRingCount) {
+      successor.expiry = std::min(successor.expiry, services_.now + kReplayTime);
+    } else {
+      successor.expiry = services_.now;
+    }
+  }
+  RemoveExpiredSuccessors();
   for (const HostId host : successors) {
-    const auto* found = std::ranges::find(old_successors, host, &Successor::host);
-    successors_.push_back(found != old_successors.end() ? *found : Successor{host, position});
+    if (std::ranges::count(successors_, host, &Successor::host) == 0)
+      successors_.push_back({host, position});
   }
   if (position < GetEndPosition()) ScheduleBatch();
+}
+
+void RecordPusher::RemoveExpiredSuccessors() {
+  std::erase_if(successors_, [&](const Successor& item) { return item.expiry <= services_.now; });
 }
 
 void RecordPusher::PostRecord(HostId host) {
@@ -64,8 +78,9 @@ void RecordPusher::SendBatch() {
   full_credit_time_ = std::min(std::max(full_credit_time_, services_.now),
                                services_.now + kBurstBatchCount * kPushInterval) +
                       kPushInterval;
+  RemoveExpiredSuccessors();
   uint64_t min_position = GetEndPosition();
-  for (auto& [peer, position] : successors_) {
+  for (auto& [peer, position, expiry] : successors_) {
     RecordTransport::SentSize sent;
     for (position = std::max(position, first_position_);
          position < GetEndPosition() && sent.byte_count < kMaxBatchBytes; ++position) {

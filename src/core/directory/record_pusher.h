@@ -18,7 +18,8 @@ class RecordPusher {
   // Ignores a version that it has already queued. `source` has sent it, and does not get it back
   // unless it is the record's own host.
   void QueueRecord(HostId host, HostId source);
-  // A new successor also gets the last changes, which its previous sources may not have sent.
+  // A new successor also gets the last changes, which its previous sources may not have sent. A
+  // displaced one still gets them for a short time, since its new sources may not know it yet.
   void SetSuccessors(const GossipRings::Neighbours& successors);
   // Sends one record to the successors now.
   void PostRecord(HostId host);
@@ -34,9 +35,11 @@ class RecordPusher {
   struct Successor {
     HostId host = kUnknownHost;
     uint64_t next_position = 0;
+    Time expiry = kNever;  // Set once it is displaced.
   };
 
   [[nodiscard]] uint64_t GetEndPosition() const { return first_position_ + log_.size(); }
+  void RemoveExpiredSuccessors();
   void ScheduleBatch();
   void SendBatch();
 
@@ -45,7 +48,7 @@ class RecordPusher {
   RecordTransport& transport_;
   std::deque<Change> log_;
   uint64_t first_position_ = 1;
-  absl::InlinedVector<Successor, kRingCount> successors_;
+  std::vector<Successor> successors_;
   Time full_credit_time_ = services_.now;  // When the credit for a burst of batches is full again.
   Timer timer_{services_.timers, [this] { SendBatch(); }};
 };

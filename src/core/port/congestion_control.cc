@@ -123,8 +123,7 @@ void CongestionControl::UpdateBaseRtt(Duration rtt) {
 
 void CongestionControl::EndRound(Duration rtt, Duration base_rtt) {
   const Duration target = base_rtt + options_.transport.bulk_queue_delay;
-  const Duration window_time =
-      ComputeWireTime(window_size_, options_.GetOwnLinkMbps());
+  const Duration window_time = ComputeWireTime(window_size_, options_.GetOwnLinkMbps());
   const bool can_grow = was_full_ || (rtt < window_time &&
                                       window_time < kPortTuning.congestion.max_unused_window_time);
   if (rtt > target) {

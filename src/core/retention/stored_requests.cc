@@ -18,7 +18,8 @@ Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
     // The spec of a removed lead was valid, and its coflow may have ended in any way.
     const bool is_removed = services_.options.membership->IsRemoved(spec.lead);
     return MakeError(is_removed ? ErrorCode::kOutcomeUnknown : ErrorCode::kInvalidArgument,
-                     "lead {} of coflow {} is not in the cluster", spec.lead, spec.id);
+                     "lead {} of coflow {} is not in the cluster file, as stored coflows require",
+                     spec.lead, spec.id);
   }
   if (IsCurrentLead(services_, spec) &&
       Time(Duration(spec.rank)) > services_.now + spec.timeout + 1s) {
@@ -108,7 +109,8 @@ void StoredCoflows::HandleOpen(RequestHandle handle, OpenRequest request) {
 Result<> StoredCoflows::HandleSend(RequestHandle handle, SendRequest request) {
   if (request.receiver == kUnknownHost) request.receiver = request.spec.lead;
   if (!services_.options.membership->Contains(request.receiver)) {
-    return MakeError(ErrorCode::kInvalidArgument, "receiver {} of flow {} is not in the cluster",
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "receiver {} of flow {} is not in the cluster file, as stored coflows require",
                      request.receiver, request.flow_id);
   }
   if (request.payload->GetSize() > kMaxFlowBytes) {

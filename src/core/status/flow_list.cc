@@ -35,10 +35,10 @@ Result<> FlowListBuilder::AddFlow(const Membership& membership, ExpectedFlow flo
   if (flow.receiver == kUnknownHost) flow.receiver = spec_.lead;
   if (host_check_ && (!membership.Contains(flow.receiver) ||
                       (flow.sender != kUnknownHost && !membership.Contains(flow.sender)))) {
-    host_check_ =
-        MakeError(ErrorCode::kInvalidArgument,
-                  "flow {} names a host that is not in the cluster: sender {}, receiver {}",
-                  flow.id, flow.sender, flow.receiver);
+    host_check_ = MakeError(ErrorCode::kInvalidArgument,
+                            "flow {} names a host that is not in the cluster file, as stored "
+                            "coflows require: sender {}, receiver {}",
+                            flow.id, flow.sender, flow.receiver);
   }
   const bool is_low = flow.id < has_low_id_.size();
   if (!is_low) high_ids_.reserve(flows_.size());

@@ -226,7 +226,8 @@ Result<bool> Lead::AdvanceMove(const CoflowSpec& spec, ReceiverMove move, Time e
                      spec.id, spec.timeout / 1ms);
   }
   if (!services_.options.membership->Contains(move.to)) {
-    return MakeError(ErrorCode::kInvalidArgument, "to_host {} is not in the cluster", move.to);
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "to_host {} is not in the cluster file, as stored coflows require", move.to);
   }
   LedCoflow* coflow = FindCoflow(ComputeKey(spec));
   if (coflow == nullptr && !recovery_cursor_) {

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+add_executable(directory_sim_bench EXCLUDE_FROM_ALL simulated_fleet.cc)
+target_link_libraries(directory_sim_bench PRIVATE coflow_sim CLI11::CLI11)
+add_executable(directory_process_bench EXCLUDE_FROM_ALL process_fleet.cc)
+target_link_libraries(directory_process_bench PRIVATE coflow_runtime CLI11::CLI11)

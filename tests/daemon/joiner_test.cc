@@ -1,0 +1,149 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "config/joiner_config.h"
+#include "config/key_file.h"
+#include "daemon/cluster_fixture.h"
+
+namespace coflow {
+namespace {
+
+class JoinerTest : public ClusterTest {
+ protected:
+  JoinerTest() { EXPECT_TRUE(IsOk(CreateKeyFile(GenerateKeyring(), key_file_))); }
+
+  // A random loopback address keeps parallel tests apart.
+  static std::string DrawAddress() {
+    std::random_device random;
+    return fmt::format("127.{}.{}.{}:7400", 1 + random() % 250, random() % 256, 1 + random() % 250);
+  }
+  Result<std::unique_ptr<Client>> Join(const std::string& seeds, const std::string& address = "") {
+    return Client::JoinCluster({.seeds = seeds,
+                                .key_file = key_file_,
+                                .bind_address = address.empty() ? "127.0.0.1" : address});
+  }
+  // Returns the address of a host of the cluster file.
+  std::string UseCluster(HostId seed) {
+    const ClusterConfig config = LoadClusterConfig(cluster_->GetClusterFile()).value();
+    key_file_ = config.GetKeyFilePath();
+    return config.hosts.at(seed).address;
+  }
+  static void ServeShard(Client& client, uint64_t shard_id) {
+    const auto handler = [shard_id](const Request& request) {
+      request.Reply(fmt::format("{}:{}", shard_id, request.GetPayload().GetText()));
+    };
+    EXPECT_TRUE(IsOk(client.Serve("search", handler, {.shard_ids = {shard_id}})));
+  }
+  // Whether the shards 0 to `shard_count` - 1 all reply. No reply may be wrong.
+  static bool GatherShards(Client& client, uint64_t shard_count) {
+    static std::atomic<int> query_count = 0;
+    const std::string query = std::to_string(++query_count);
+    GatherOptions options{.service = "search", .request = query, .timeout = 2s};
+    for (uint64_t id = 0; id < shard_count; ++id) options.shard_ids.push_back(id);
+    const auto update = client.Gather(options, [&](const Reply& reply) {
+      if (reply.error) return;
+      EXPECT_EQ(reply.payload.GetText(), fmt::format("{}:{}", reply.shard_index, query));
+    });
+    return update && update->status == Status::kComplete;
+  }
+
+  std::filesystem::path key_file_ = directory_.GetPath() / "joiner.key";
+};
+
+TEST_F(JoinerTest, ExchangesGathersWithListedHostsAndInheritsTheirSettings) {
+  StartCluster(3, 250);
+  const auto joiner = Client::JoinCluster({.seeds = UseCluster(1),
+                                           .key_file = key_file_,
+                                           .name = "aggregator",
+                                           .socket_path = directory_.GetPath() / "joiner.sock"})
+                          .value();
+  EXPECT_GE(joiner->GetHostId(), kFirstJoinerId);
+  for (HostId host = 0; host < 3; ++host) ServeShard(GetClient(host), host);
+  ServeShard(*joiner, 3);
+  EXPECT_TRUE(WaitUntil([&] { return GatherShards(*joiner, 4) && GatherShards(GetClient(2), 4); }));
+  EXPECT_EQ(joiner->ListHosts().value().at(3).name, "aggregator");
+  EXPECT_EQ(GetClient(0).ListHosts().value().size(), 3);
+  const auto info =
+      nlohmann::json::parse(AdminClient::Connect(directory_.GetPath() / "joiner.sock", 60s)
+                                ->Execute(AdminCommand::kGetInfo, "{}")
+                                .value());
+  EXPECT_EQ(info.at("link_mbps"), 250);
+  EXPECT_EQ(info.at("is_shaped"), true);
+}
+
+TEST_F(JoinerTest, StoredCoflowsOnOrToAJoinerAreRefused) {
+  StartCluster(3);
+  const auto joiner = Join(UseCluster(0)).value();
+  const TestCoflow coflow = CreateCoflow({{0, 1, joiner->GetHostId(), 100}});
+  EXPECT_TRUE(HasError(GetClient(0).Open(coflow.spec, coflow.expected_flows),
+                       ErrorCode::kInvalidArgument, "as stored coflows require"));
+  const std::vector<std::byte> bytes(10);
+  EXPECT_TRUE(HasError(
+      GetClient(1).Send(coflow.spec, 0, FlowSource::Copy(bytes), joiner->GetHostId()).get(),
+      ErrorCode::kInvalidArgument, "as stored coflows require"));
+  EXPECT_TRUE(HasError(joiner->Send(coflow.spec, 0, FlowSource::Copy(bytes)).get(),
+                       ErrorCode::kInvalidArgument, "runs only gathers"));
+  RunCoflow(MakeAllToAll(3, 5000));
+}
+
+TEST_F(JoinerTest, ErrorsNameTheSeedAndTheKeyFile) {
+  const std::string seed = DrawAddress();
+  EXPECT_TRUE(HasError(Join(seed), ErrorCode::kUnavailable, seed));
+  const auto first = Join(seed, seed).value();
+  key_file_ = directory_.GetPath() / "other.key";
+  EXPECT_TRUE(HasError(Join(seed), ErrorCode::kNotFound, "other.key"));
+  ASSERT_TRUE(IsOk(CreateKeyFile(GenerateKeyring(), key_file_)));
+  EXPECT_TRUE(HasError(Join(seed), ErrorCode::kPermissionDenied, "other.key"));
+  // A seed with the wrong key must not start a cluster of its own.
+  const std::string address = DrawAddress();
+  EXPECT_TRUE(HasError(Join(seed + "," + address, address), ErrorCode::kPermissionDenied, seed));
+  EXPECT_TRUE(HasError(Join("no-port"), ErrorCode::kInvalidArgument, "no-port"));
+  EXPECT_TRUE(HasError(Join(seed, "machine"), ErrorCode::kInvalidArgument, "bind_address"));
+  EXPECT_TRUE(HasError(Client::JoinCluster({.seeds = seed, .zone = "a b"}),
+                       ErrorCode::kInvalidArgument, "zone must be"));
+}
+
+TEST_F(JoinerTest, SeedMayBeAHostName) {
+  const uint16_t port = FindFreePort(SOCK_DGRAM);
+  const std::string seed = fmt::format("localhost:{}", port);
+  const auto first = Join(seed, fmt::format("127.0.0.1:{}", port)).value();
+  const auto second = Join(seed).value();
+  ServeShard(*first, 0);
+  EXPECT_TRUE(WaitUntil([&] { return GatherShards(*second, 1); }));
+}
+
+TEST_F(JoinerTest, SeedsThatStartTogetherWithOneIdFormOneCluster) {
+  std::map<HostId, std::string> addresses_by_id;
+  std::vector<std::string> addresses;
+  while (addresses.empty()) {
+    const std::string address = DrawAddress();
+    const auto entry = addresses_by_id.emplace(ComputeJoinerId(address, 0), address).first;
+    if (entry->second != address) addresses = {entry->second, address};
+  }
+  const std::string seeds = addresses[0] + "," + addresses[1];
+  auto future = std::async(std::launch::async, [&] { return Join(seeds, addresses[0]).value(); });
+  const auto second = Join(seeds, addresses[1]).value();
+  const auto first = future.get();
+  ServeShard(*first, 0);
+  ServeShard(*second, 1);
+  EXPECT_TRUE(WaitUntil([&] { return GatherShards(*first, 2) && GatherShards(*second, 2); }));
+  EXPECT_NE(first->GetHostId(), second->GetHostId());
+}
+
+TEST(JoinerSettingsTest, KeepWhatFitsAndIgnoreUnknownKeys) {
+  ClusterConfig config{.link_mbps = 25'000, .data_directory = "/data", .node = {.mtu = 9000}};
+  for (uint32_t uid = 0; uid < 100; ++uid) config.share_weights[uid] = 2;
+  const std::string text = FormatJoinerSettings(config, 400);
+  EXPECT_LE(text.size(), 400);
+  const ClusterConfig parsed = ParseJoinerSettings("later_key = 1\n" + text).value();
+  EXPECT_EQ(parsed.link_mbps, 25'000);
+  EXPECT_EQ(parsed.node.mtu, 9000);
+  EXPECT_EQ(parsed.data_directory, ClusterConfig().data_directory);
+  EXPECT_EQ(parsed.share_weights.at(0), 2);
+  EXPECT_TRUE(HasError(ParseJoinerSettings("mtu = 1"), ErrorCode::kInvalidArgument, "mtu"));
+}
+
+}  // namespace
+}  // namespace coflow

@@ -1,0 +1,1 @@
+coflow_add_test(directory_test coflow_sim)

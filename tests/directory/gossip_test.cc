@@ -1,0 +1,154 @@
+#include "directory/directory_fixture.h"
+
+namespace coflow {
+namespace {
+
+TEST_F(DirectoryTest, ClusterWithoutShardIdsOrJoinersSendsNothing) {
+  Start({.listed_count = 20});
+  const auto replies = GetMachine(3).Gather({1}, "query", 100ms);
+  const uint64_t sent_count = SumSentCounts();
+  network->RunFor(1min);
+  EXPECT_EQ(SummarizeGather(*replies).status, Status::kMissed);
+  EXPECT_EQ(SumSentCounts(), sent_count);
+  EXPECT_EQ(SumMetric(&NodeMetrics::directory_hosts), 0);
+}
+
+TEST_F(DirectoryTest, FirstRegistrationReachesEveryHostBeforeItIsConfirmed) {
+  Start({.listed_count = 100, .is_verified = true});
+  const auto replies = Serve(7, {40, 41});
+  ASSERT_TRUE(network->RunUntil([&] { return !replies->empty(); }, 1s));
+  for (const Machine& machine : network->machines)
+    EXPECT_THAT(GetView(machine)[GetMachine(7).GetAddress()], testing::ElementsAre(40, 41));
+  EXPECT_TRUE(WaitUntilConverged(1s));
+}
+
+TEST_F(DirectoryTest, FrequentChangesReachEveryHostBeforeTheyAreConfirmed) {
+  Start({.listed_count = 100, .is_verified = true});
+  ServeOwnShards();
+  ASSERT_TRUE(WaitUntilConverged(1s));
+  for (uint64_t round = 0; round < 10; ++round) {
+    for (size_t index = 1; index <= 30; ++index) {
+      Serve(index, {round});
+      network->RunFor(20ms);
+    }
+    const auto replies = Serve(0, {1000 + round});
+    ASSERT_TRUE(network->RunUntil([&] { return !replies->empty(); }, 2001ms));
+    for (const Machine& machine : network->machines)
+      ASSERT_EQ(GetView(machine)[GetMachine(0).GetAddress()], served_ids[0]);
+  }
+}
+
+TEST_F(DirectoryTest, HostsThatRegisterDuringTheirFirstHandshakesConverge) {
+  network.emplace(AddressedNetworkOptions{.listed_count = 150});
+  ServeOwnShards();
+  EXPECT_TRUE(WaitUntilConverged(1s));
+}
+
+TEST_F(DirectoryTest, SteadyStateTakesFewerThanTwoDatagramsPerSecond) {
+  Start({.listed_count = 10}, 40);
+  ServeOwnShards();
+  network->RunFor(10s);
+  const uint64_t sent_count = SumSentCounts();
+  network->RunFor(100s);
+  EXPECT_LT(SumSentCounts() - sent_count, 2 * 50 * 100);
+  EXPECT_EQ(SumMetric(&NodeMetrics::directory_suspicions), 0);
+  EXPECT_TRUE(HasConverged());
+}
+
+TEST_F(DirectoryTest, LargeRecordsConvergeUnderLoss) {
+  Start({.listed_count = 12, .loss = 0.2});
+  for (size_t index = 0; index < 12; ++index) Serve(index, MakeShardIds(8000, index + 1));
+  EXPECT_TRUE(WaitUntilConverged(20s));
+}
+
+TEST_F(DirectoryTest, RecordPastItsLimitIsRefusedAndChangesNothing) {
+  Start({.listed_count = 3});
+  const auto serve = [&](uint32_t uid, size_t shard_count) {
+    const auto replies =
+        GetMachine(0).Submit(ServeRequest{"large", {.shard_ids = MakeShardIds(shard_count)}}, uid);
+    network->RunFor(100ms);
+    const auto* error = std::get_if<Error>(&replies->at(0));
+    return error != nullptr ? error->message : "";
+  };
+  EXPECT_EQ(serve(1, 8000), "");
+  EXPECT_THAT(serve(1, 300), testing::HasSubstr("for uid 1; the limits are 16384 and 8192"));
+  EXPECT_EQ(serve(2, 7000), "");
+  EXPECT_THAT(serve(3, 1000), testing::HasSubstr("the limits are 16384 and 8192"));
+  EXPECT_EQ(GetView(GetMachine(1))[GetMachine(0).GetAddress()].size(), 15'000);
+}
+
+TEST_F(DirectoryTest, DigestsRepairMissedPushes) {
+  Start({.listed_count = 30});
+  ServeOwnShards();
+  ASSERT_TRUE(WaitUntilConverged(1s));
+  network->is_blocked = [](size_t /*source*/, size_t destination) { return destination == 5; };
+  Serve(9, {99});
+  network->RunFor(100ms);
+  network->is_blocked = nullptr;
+  ASSERT_FALSE(HasConverged());
+  EXPECT_TRUE(WaitUntilConverged(5s));
+}
+
+TEST_F(DirectoryTest, KilledHostsExpire) {
+  Start({.listed_count = 20}, 40);
+  ServeOwnShards();
+  network->RunFor(5s);
+  for (size_t index = 0; index < 60; index += 3) GetMachine(index).Kill();
+  EXPECT_TRUE(WaitUntilConverged(20s));
+  // The tombstones end, and bring nothing back.
+  network->RunFor(11min);
+  EXPECT_TRUE(HasConverged());
+}
+
+TEST_F(DirectoryTest, ShortPauseRemovesNoHost) {
+  Start({.listed_count = 20});
+  ServeOwnShards();
+  network->RunFor(5s);
+  GetMachine(4).SetPaused(true);
+  for (int step = 0; step < 150; ++step) {
+    if (step == 60) GetMachine(4).SetPaused(false);
+    network->RunFor(100ms);
+    ASSERT_EQ(SumMetric(&NodeMetrics::directory_hosts), 20 * 20);
+  }
+  EXPECT_TRUE(HasConverged());
+}
+
+TEST_F(DirectoryTest, HealedPartitionRemovesNoHostOfTheSameSide) {
+  Start({.listed_count = 20}, 20);
+  ServeOwnShards();
+  network->RunFor(5s);
+  network->is_blocked = [](size_t source, size_t destination) {
+    return (source ^ destination) % 2;
+  };
+  Serve(2, {102});
+  Serve(3, {103});
+  network->RunFor(1min);
+  ASSERT_EQ(SumMetric(&NodeMetrics::directory_hosts), 40 * 20);
+  network->is_blocked = nullptr;
+  uint64_t host_count = 0;
+  for (int step = 0; step < 200; ++step) {
+    network->RunFor(10ms);
+    ASSERT_LE(std::exchange(host_count, SumMetric(&NodeMetrics::directory_hosts)),
+              SumMetric(&NodeMetrics::directory_hosts));
+  }
+  EXPECT_TRUE(HasConverged());
+}
+
+TEST_F(DirectoryTest, RestartedHostKeepsItsShardsListedAndLoadsTheOthers) {
+  Start({.listed_count = 20});
+  ServeOwnShards();
+  for (uint64_t id = 0; id < 10; ++id) Serve(4, {4, 100 + id});
+  network->RunFor(5s);
+  for (const bool is_clean : {true, false}) {
+    is_clean ? GetMachine(4).Stop() : GetMachine(4).Kill();
+    network->RunFor(100ms);
+    EXPECT_EQ(SumMetric(&NodeMetrics::directory_hosts), 19 * 20);
+    GetMachine(4).StartListed();
+    Serve(4, {4, 200U + is_clean});
+    ExpectCompleteGather(GetMachine(4), MakeShardIds(20));
+    EXPECT_TRUE(WaitUntilConverged(100ms));
+  }
+}
+
+}  // namespace
+}  // namespace coflow
