@@ -12,6 +12,6 @@ The command succeeds, and a job releases a flow of the first history. Host 0 los
 The random ids of the histories decided which list that was. The two sides of a joint set took the same path; that case was not reproduced.
 
 **Fix.** The first recovered set records a second list in its `next` side, and its election waits for half of each. The lists are on the owner's disk, so a restart or a repeated `recover` waits for them too.
-With more than two different lists, `recover` refuses and names the hosts to remove. No test reaches that refusal, and it does not cover a third list that first responds while the replicas are being read.
+With more than two different lists, `recover` requests a `recovery_id`. A history that first responds while the replicas are being read is not superseded, so it needs another `recover`. No test reaches either case.
 
 **Tests.** `TwoHistoriesTest.RecoveryWaitsForTheRegistrarsOfBoth`. Script: `history/unsynced_registrars_undo_release`.

@@ -167,12 +167,13 @@ Result<> HistoryCommands::AdvanceSearch(const WitnessSearch& search) {
   Result<WitnessSet> first_set = PlanFirstSet(search);
   if (!first_set) return tl::unexpected(std::move(first_set.error()));
   first_set_ = std::move(*first_set);
+  AddSupersededHistories(search);
   summary_ = {.is_new_history = true,
               .is_quarantined = !assume_current_ && !delegate_.HasMerged(),
               .silent_hosts = search.ListSilentHosts()};
   if (delegate_.HasMerged()) {
     summary_.source_hosts = {services_.options.host};
-    StartHistory(search);
+    StartHistory();
     return {};
   }
   group_.Suspend();
@@ -283,7 +284,7 @@ void HistoryCommands::AdvanceReading(const WitnessSearch& search) {
   }
   InheritBestHistory(search);
   readers_.clear();
-  StartHistory(search);
+  StartHistory();
 }
 
 // The best history is one that no other has superseded, and then the one with the most facts.
@@ -323,8 +324,9 @@ void HistoryCommands::InheritBestHistory(const WitnessSearch& search) {
   }
 }
 
+// A history that responds later is a conflict, because the plan does not cover its registrars.
 // The list is bounded, so the histories that still have replicas come first, and then the latest.
-void HistoryCommands::StartHistory(const WitnessSearch& search) {
+void HistoryCommands::AddSupersededHistories(const WitnessSearch& search) {
   std::vector<HistoryId>& ids = first_set_.superseded.ids;
   const auto add_id = [&](HistoryId id) {
     if (ids.size() < kMaxSupersededHistoryCount && !IsRecoveryId(id) && !Supersedes(first_set_, id))
@@ -333,6 +335,9 @@ void HistoryCommands::StartHistory(const WitnessSearch& search) {
   if (group_.GetWitnessSet().Exists()) add_id(group_.GetWitnessSet().GetHistory());
   for (const auto& [id, set] : search.GetSets()) add_id(id);
   for (const auto& [id, set] : search.GetSets()) std::ranges::for_each(set.superseded.ids, add_id);
+}
+
+void HistoryCommands::StartHistory() {
   group_.StartRecoveredHistory(std::exchange(first_set_, {}));
   delegate_.HandleRecoveredHistory();
   step_ = Step::kCatchingUp;

@@ -69,7 +69,8 @@ class HistoryCommands {
   [[nodiscard]] bool IsTableCurrent(const WitnessSearch& search) const;
   void AdvanceReading(const WitnessSearch& search);
   void InheritBestHistory(const WitnessSearch& search);
-  void StartHistory(const WitnessSearch& search);
+  void AddSupersededHistories(const WitnessSearch& search);  // To first_set_.
+  void StartHistory();
 
   NodeServices& services_;
   const FactTable& table_;
