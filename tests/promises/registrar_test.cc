@@ -282,21 +282,21 @@ TEST_F(RecoveryIdTest, RecoveryCountsNoRegistrarThatHasALaterList) {
 }
 
 // The log of the owner must show that the list may have changed, if no registrar does.
-TEST_F(RecoveryIdTest, OwnerSyncsAJointSetBeforeItReplacesMostRegistrars) {
-  StartCluster(9);
+TEST_F(RecoveryIdTest, OwnerSyncsAJointSetBeforeItDropsHalfOfTheRegistrars) {
+  StartCluster(13);
   StoreCoflow();
   cluster->RunFor(3s);
-  for (const HostId host : {3, 6, 7, 8}) GetHost(host).Kill();
+  for (HostId host = 7; host <= 12; ++host) GetHost(host).Kill();
   bool has_final_set = false;
   DropFrames<WitnessOpenFrame>(INT_MAX, [&](const WitnessOpenFrame& frame) {
     has_final_set |=
-        frame.owner == 0 && !frame.witnesses.next && frame.witnesses.current.registrars.size() == 4;
+        frame.owner == 0 && !frame.witnesses.next && frame.witnesses.current.registrars.size() == 6;
     return false;
   });
   ASSERT_TRUE(cluster->RunUntil([&] { return has_final_set; }, 60s));
   GetHost(0).LosePower();
-  for (const HostId host : {1, 2, 4, 5}) GetHost(host).Kill();
-  StartHosts({0, 3, 6, 7, 8});
+  for (HostId host = 1; host <= 6; ++host) GetHost(host).Kill();
+  StartHosts({0, 7, 8, 9, 10, 11, 12});
   EXPECT_TRUE(ApplyRecoveryId(0, RunRecoverCommand(0)));
 }
 

@@ -76,7 +76,7 @@ def check_upgrade(cluster, options):
                 return f"with allow_unknown_status, host {host} lacks its directory's flow"
             if not options.control:
                 continue
-            recovered = cluster.run_command(host, "recover", "--assume-current")
+            recovered = cluster.run_recover(host, "--assume-current")
             require_condition(recovered.returncode == 0, f"recover: {recovered.stderr}")
             flows = read_flows(cluster, host, spec)
         if flows != list_flows(host) and (options.control or isinstance(flows, dict)):
