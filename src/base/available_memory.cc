@@ -16,6 +16,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/cgroup.h"
 #include "base/process_local.h"
 
 namespace coflow {
@@ -42,20 +43,15 @@ std::optional<uint64_t> ReadStatistic(const std::filesystem::path& path, std::st
   return file >> value ? std::optional(value) : std::nullopt;
 }
 
-// Each ancestor can have a limit. Page cache can be reclaimed, so `usage_names` exclude it.
-uint64_t FindSmallestHeadroom(const std::filesystem::path& mount_path, std::filesystem::path cgroup,
-                              std::string_view limit_file,
-                              std::initializer_list<std::string_view> usage_names) {
-  for (uint64_t size = UINT64_MAX;; cgroup = cgroup.parent_path()) {
-    const std::filesystem::path directory = mount_path / cgroup;
-    if (const std::optional<uint64_t> limit = ReadStatistic(directory / limit_file, "")) {
-      uint64_t used_size = 0;
-      for (const std::string_view name : usage_names)
-        used_size += ReadStatistic(directory / "memory.stat", name).value_or(0);
-      size = std::min(size, *limit - std::min(*limit, used_size));
-    }
-    if (!cgroup.has_relative_path()) return size;
-  }
+// Page cache can be reclaimed, so `usage_names` exclude it.
+uint64_t ComputeCgroupHeadroom(const std::filesystem::path& directory, std::string_view limit_file,
+                               std::initializer_list<std::string_view> usage_names) {
+  const std::optional<uint64_t> limit = ReadStatistic(directory / limit_file, "");
+  if (!limit) return UINT64_MAX;
+  uint64_t used_size = 0;
+  for (const std::string_view name : usage_names)
+    used_size += ReadStatistic(directory / "memory.stat", name).value_or(0);
+  return *limit - std::min(*limit, used_size);
 }
 
 uint64_t EstimatePhysicalMemory() {
@@ -156,20 +152,12 @@ MemoryReservation::~MemoryReservation() {
 
 uint64_t EstimateCgroupMemory(const std::filesystem::path& membership_path,
                               const std::filesystem::path& mount_path) {
-  constexpr std::string_view kVersion2Prefix = "0::/";
-  constexpr std::string_view kVersion1Controller = ":memory:/";
   uint64_t size = UINT64_MAX;
-  std::ifstream cgroups(membership_path);
-  for (std::string line; std::getline(cgroups, line);) {
-    if (line.starts_with(kVersion2Prefix)) {
-      size = std::min(size, FindSmallestHeadroom(mount_path, line.substr(kVersion2Prefix.size()),
-                                                 "memory.max", {"anon", "shmem"}));
-    } else if (const size_t index = line.find(kVersion1Controller); index != std::string::npos) {
-      size =
-          std::min(size, FindSmallestHeadroom(
-                             mount_path / "memory", line.substr(index + kVersion1Controller.size()),
-                             "memory.limit_in_bytes", {"total_rss", "total_shmem"}));
-    }
+  for (const auto& [directory, is_version_2] : ListCgroups(membership_path, mount_path, "memory")) {
+    size = std::min(size, is_version_2
+                              ? ComputeCgroupHeadroom(directory, "memory.max", {"anon", "shmem"})
+                              : ComputeCgroupHeadroom(directory, "memory.limit_in_bytes",
+                                                      {"total_rss", "total_shmem"}));
   }
   return size;
 }

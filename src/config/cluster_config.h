@@ -51,7 +51,7 @@ struct ClusterConfig {
   std::string socket_path = "/run/coflow/coflowd.sock";
   std::string metrics_address;  // Empty: no metrics server.
 
-  uint32_t io_thread_count = 2;  // `io_threads` in the file.
+  uint32_t io_thread_count = 4;  // `io_threads` in the file.
   // The file sets mtu, port_buffer_bytes, socket_buffer_bytes (the requested size), initial_rtt,
   // the quotas, the retentions and `transport`. BuildNodeOptions fills in the rest.
   NodeOptions node;

@@ -72,7 +72,7 @@ void VisitTopLevelFields(auto& config, auto& visit) {
   visit("last_initial_host_id", unused_host_id, kHostId);
   visit("removed_host_ids", config.removed_host_ids, kHostId);
   VisitInheritedFields(config, visit);
-  visit("io_threads", config.io_thread_count, Range<uint32_t>{0, 2});
+  visit("io_threads", config.io_thread_count, Range<uint32_t>{0, 16});
   auto& node = config.node;
   visit("mtu", node.mtu, Range<uint32_t>{kMinMtu, kMaxMtu});
   visit("port_buffer_bytes", node.port_buffer_bytes, ByteSize{{4 << 10, kMaxBufferBytes}});

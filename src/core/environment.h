@@ -27,6 +27,8 @@ struct DatagramOrigin {
   HostId peer = kUnknownHost;
   BootId boot_id = 0;
   uint64_t sequence = 0;  // Increases with each datagram that the incarnation sends to this host.
+  // Above 1 if the driver has merged consecutive datagrams; see net/reply_merger.h.
+  uint32_t datagram_count = 1;
 };
 
 class Environment {

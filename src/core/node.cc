@@ -40,7 +40,8 @@ struct Node::Impl {
     if (store != nullptr) stored = std::make_unique<StoredCoflows>(ports, *store);
   }
 
-  void HandleFrames(const DatagramOrigin& origin, Bytes plaintext) {
+  void HandleFrames(const DatagramOrigin& origin, Bytes plaintext,
+                    PayloadRef verified_reply = nullptr) {
     const HostId peer = origin.peer;
     const auto handle_stored_frame = [&]<typename Message>(const Message& frame) {
       // Joiners have no part in stored coflows.
@@ -74,6 +75,11 @@ struct Node::Impl {
         },
         [&](const GrantFrame& frame) {
           if (!gathers.HandleGrant(peer, frame)) handle_stored_frame(frame);
+        },
+        [&](const ReplyFrame& frame) {
+          const bool is_last =
+              std::to_address(frame.payload.end()) == std::to_address(plaintext.end());
+          gathers.HandleReply(peer, frame, is_last ? std::move(verified_reply) : nullptr);
         },
         [&](const GatherFrame auto& frame) { gathers.HandleFrame(peer, frame); },
         [&](const DirectoryFrame auto& frame) { directory.HandleFrame(origin, frame); },
@@ -171,10 +177,11 @@ Node::Node(NodeOptions options, Environment& environment, Store* store, Policy& 
 
 Node::~Node() = default;
 
-void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintext) {
+void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintext,
+                          PayloadRef verified_reply) {
   NodeServices& services = impl_->services;
   services.now = now;
-  ++services.metrics.datagrams_received;
+  services.metrics.datagrams_received += origin.datagram_count;
   if (origin.peer == services.options.host || origin.boot_id == 0) {
     ++services.metrics.malformed_datagrams;
     return;
@@ -185,10 +192,14 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
   }
   // The ports plan and measure as if nothing were coalesced.
   Bytes rest = plaintext;
+  PortWork work =
+      PortWork{kDatagramOverheadBytes + kDataTypicalBytes, 1} * (origin.datagram_count - 1);
   do {
-    impl_->ports.GetIngress().NoteDatagram(origin.peer, TakePart(rest).value_or(Bytes()).size());
+    work += {TakePart(rest).value_or(Bytes()).size() + kDatagramOverheadBytes, 1};
   } while (!rest.empty());
-  if (impl_->peers.AcceptDatagram(origin, plaintext)) return impl_->HandleFrames(origin, plaintext);
+  impl_->ports.GetIngress().NoteDatagrams(origin.peer, work);
+  if (impl_->peers.AcceptDatagram(origin, plaintext))
+    return impl_->HandleFrames(origin, plaintext, std::move(verified_reply));
   while (const auto held = impl_->peers.TakeAcceptedDatagram()) {
     impl_->HandleFrames(held->origin, held->plaintext);
   }

@@ -26,8 +26,10 @@ class Node {
   ~Node();
 
   // `plaintext` is authenticated as coming from `origin`, for this host. It may be a duplicate or a
-  // replay.
-  void HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintext);
+  // replay. If it ends with a whole reply whose checksum the driver has verified, `verified_reply`
+  // may hold those bytes, which saves a copy.
+  void HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintext,
+                      PayloadRef verified_reply = nullptr);
   // For an authenticated datagram that the driver handles itself. Returns false if the driver must
   // drop it, because it is a replay or comes from an incarnation that is not yet verified.
   [[nodiscard]] bool AcceptDatagram(Time now, const DatagramOrigin& origin);

@@ -7,4 +7,5 @@ else()
 endif()
 
 coflow_add_library(coflow_net
-  coflow_base absl::cleanup absl::flat_hash_map absl::function_ref Threads::Threads ${SODIUM_LIBRARY} ${GCM_LIBRARY})
+  coflow_base coflow_wire absl::cleanup absl::flat_hash_map absl::function_ref Threads::Threads
+  ${SODIUM_LIBRARY} ${GCM_LIBRARY})

@@ -28,10 +28,10 @@ bool ClaimsJoinRequest(Bytes datagram) {
 
 }  // namespace
 
-DatagramReceiver::DatagramReceiver(const UdpSocket& socket, HostId host)
+DatagramReceiver::DatagramReceiver(const UdpSocket& socket, int descriptor, bool merges_replies)
     : socket_(socket),
-      host_(host),
-      opener_(host),
+      descriptor_(descriptor),
+      merges_replies_(merges_replies),
       buffers_(std::make_unique_for_overwrite<std::byte[]>(kMessageCount * kBufferBytes)) {
   for (size_t index = 0; index < kMessageCount; ++index) ResetMessage(index);
 }
@@ -47,38 +47,35 @@ void DatagramReceiver::ResetMessage(size_t index) {
                              .msg_controllen = sizeof storage.control};
 }
 
-void DatagramReceiver::SetPeers(const LinkPeers& peers) {
+void DatagramReceiver::SetConfig(std::shared_ptr<const ReceiverConfig> config) {
   const std::lock_guard lock(mutex_);
-  pending_peers_ = peers;
-  has_pending_peers_ = true;
+  pending_config_ = std::move(config);
+  has_pending_config_ = true;
 }
 
-void DatagramReceiver::ApplyPendingPeers() {
+void DatagramReceiver::ApplyPendingConfig() {
   const std::lock_guard lock(mutex_);
-  has_pending_peers_ = false;
-  std::vector<bool> is_member;
-  for (const auto& address : pending_peers_->addresses) is_member.push_back(address.has_value());
-  opener_.Configure(std::move(pending_peers_->keyring), is_member, pending_peers_->first_joiner_id);
-  pending_peers_.reset();
+  has_pending_config_ = false;
+  opener_.SetHost(pending_config_->host);
+  opener_.Configure(pending_config_->keyring, pending_config_->is_member,
+                    pending_config_->first_joiner_id);
+  pending_config_.reset();
 }
 
-bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler,
-                                    OutputGetter get_output) {
+bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler) {
   call_count_.Add(1);
   // Large messages are decrypted before the next ones push them out of the CPU's cache.
   if (load_.HasLargeMessages()) max_count = std::min(max_count, kLargeMessageCount);
-  const int count =
-      socket_.GetCalls().ReceiveMessages(socket_.GetDescriptor(), headers_.data(), max_count);
+  const int count = socket_.GetCalls().ReceiveMessages(descriptor_, headers_.data(), max_count);
   if (count <= 0) return true;
 
-  if (has_pending_peers_) ApplyPendingPeers();
-  opener_.SetHost(host_);
+  if (has_pending_config_) ApplyPendingConfig();
   const Time now = Clock::now();
   wall_clock_offset_.reset();
   size_t byte_count = 0;
   for (int index = 0; index < count; ++index) {
     byte_count += headers_[index].msg_len;
-    OpenMessage(index, now, handler, get_output);
+    OpenMessage(index, now, handler);
     ResetMessage(index);
   }
   byte_count_.Add(byte_count);
@@ -86,8 +83,7 @@ bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler,
   return static_cast<size_t>(count) < max_count;
 }
 
-void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler,
-                                   OutputGetter get_output) {
+void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler) {
   msghdr& header = headers_[index].msg_hdr;
   MutableBytes bytes(buffers_.get() + index * kBufferBytes, headers_[index].msg_len);
   ReceivedDatagram datagram{.source = storage_[index].address, .arrival = now};
@@ -116,7 +112,7 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     const MutableBytes segment = bytes.first(std::min(segment_bytes, bytes.size()));
     bytes = bytes.subspan(segment.size());
     datagram_count_.Add(1);
-    std::optional<OpenedEnvelope> envelope = opener_.Open(segment, get_output());
+    std::optional<OpenedEnvelope> envelope = opener_.Open(segment);
     if (!envelope) {
       RecordUnauthenticated(segment, datagram.source, now);
       if (!ClaimsJoinRequest(segment)) continue;
@@ -126,7 +122,7 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     datagram.boot_id = envelope->boot_id;
     datagram.sequence = envelope->counter;
     datagram.plaintext = envelope->plaintext;
-    handler(datagram);
+    merges_replies_ ? merger_.AddDatagram(datagram, handler) : handler(datagram);
   } while (!bytes.empty());
 }
 

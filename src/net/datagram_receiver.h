@@ -5,26 +5,34 @@
 
 #include "net/envelope.h"
 #include "net/load_meter.h"
+#include "net/reply_merger.h"
 #include "net/udp_socket.h"
 
 namespace coflow {
 
-// One thread at a time may call ReceiveBatch and GetLoad; any thread may call the rest.
+// What a receiver needs to open envelopes.
+struct ReceiverConfig {
+  HostId host = kUnknownHost;
+  Keyring keyring;
+  std::vector<bool> is_member;  // By HostId.
+  HostId first_joiner_id = kUnknownHost;
+};
+
+// Any thread may call SetConfig and AddCounters, and one at a time the rest.
 class DatagramReceiver {
  public:
-  // Returns where the next plaintext goes, or null to decrypt it in place.
-  using OutputGetter = absl::FunctionRef<std::byte*()>;
-
   // A batch has up to this many messages, each of one datagram or of several that were coalesced.
   static constexpr size_t kMessageCount = 16;
   static constexpr size_t kMaxMessageBytes = 65536;
 
-  DatagramReceiver(const UdpSocket& socket, HostId host);
+  // Reads `descriptor`, which belongs to `socket`.
+  DatagramReceiver(const UdpSocket& socket, int descriptor, bool merges_replies = true);
 
-  void SetPeers(const LinkPeers& peers);
-  void SetHost(HostId host) { host_ = host; }
+  void SetConfig(std::shared_ptr<const ReceiverConfig> config);
   // Makes one system call, for 1 to kMessageCount messages. Returns true if it emptied the socket.
-  bool ReceiveBatch(size_t max_count, Link::Handler handler, OutputGetter get_output);
+  bool ReceiveBatch(size_t max_count, Link::Handler handler);
+  // Passes on the replies that still lack datagrams. It must follow the last ReceiveBatch.
+  void FlushReplies(Link::Handler handler) { merger_.Flush(handler); }
   [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
   void AddCounters(LinkCounters& counters) const;
 
@@ -36,13 +44,14 @@ class DatagramReceiver {
   };
 
   void ResetMessage(size_t index);
-  void ApplyPendingPeers();
+  void ApplyPendingConfig();
   void RecordUnauthenticated(Bytes datagram, const SocketAddress& source, Time now);
-  void OpenMessage(size_t index, Time now, Link::Handler handler, OutputGetter get_output);
+  void OpenMessage(size_t index, Time now, Link::Handler handler);
 
   const UdpSocket& socket_;
-  std::atomic<HostId> host_;
-  EnvelopeOpener opener_;
+  const int descriptor_;
+  const bool merges_replies_;
+  EnvelopeOpener opener_{kUnknownHost};
   LoadMeter load_{std::chrono::microseconds(1)};
   std::unique_ptr<std::byte[]> buffers_;
   std::array<mmsghdr, kMessageCount> headers_{};
@@ -50,8 +59,8 @@ class DatagramReceiver {
   std::optional<Duration> wall_clock_offset_;  // Of the current batch.
 
   std::mutex mutex_;
-  std::optional<LinkPeers> pending_peers_;
-  std::atomic<bool> has_pending_peers_ = false;  // Changes only under the mutex.
+  std::shared_ptr<const ReceiverConfig> pending_config_;
+  std::atomic<bool> has_pending_config_ = false;  // Changes only under the mutex.
 
   SharedCounter datagram_count_;
   SharedCounter byte_count_;
@@ -59,6 +68,7 @@ class DatagramReceiver {
   SharedCounter unauthenticated_count_;
   SharedCounter version_mismatch_count_;
   Time next_version_warning_time_;
+  ReplyMerger merger_;
 };
 
 }  // namespace coflow

@@ -21,6 +21,7 @@ struct [[gnu::packed]] Origin {
   BootId boot_id;
 };
 static_assert(sizeof(Origin) + kCounterBytes == kEnvelopeHeaderBytes);
+static_assert(offsetof(Origin, host) == kEnvelopeHostOffset);
 
 Origin MakeOrigin(uint8_t key_id, HostId host, BootId boot_id) {
   return {static_cast<uint8_t>(kWireVersion << 4 | key_id), host, boot_id};

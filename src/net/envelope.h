@@ -11,6 +11,8 @@
 namespace coflow {
 
 inline constexpr size_t kEnvelopeHeaderBytes = kEnvelopeBytes - kGcmTagBytes;
+// Of the low byte of the sender's host id.
+inline constexpr uint32_t kEnvelopeHostOffset = 1;
 inline constexpr uint64_t kMaxEnvelopeCounter = (uint64_t{1} << 48) - 1;
 // The version of the wire format: the envelope and the frames in it.
 inline constexpr uint8_t kWireVersion = 3;

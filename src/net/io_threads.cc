@@ -1,168 +1,205 @@
 #include "net/io_threads.h"
 
-#include <poll.h>
 #include <pthread.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <cstring>
 
-#include "base/prefetch.h"
+#include "base/available_memory.h"
+#include "base/error.h"
+#include "base/signal_mask.h"
 
 namespace coflow {
 namespace {
 
-// When it is full, datagrams stay in the socket until the event loop catches up.
-constexpr uint64_t kRingBytes = 16 << 20;
-constexpr uint64_t kRecordAlignment = 64;
-// The last record of a lap extends beyond kRingBytes.
-constexpr uint64_t kMaxRecordBytes = sizeof(ReceivedDatagram) + DatagramReceiver::kMaxMessageBytes;
-// A record is at most four times as large as its datagram: an empty one, or any other.
-static_assert(2 * kRecordAlignment <= 4 * kEnvelopeBytes &&
-              sizeof(ReceivedDatagram) + kRecordAlignment <= 4 * (kEnvelopeBytes + 1));
-constexpr uint64_t kMaxBatchRecordBytes =
-    4 * DatagramReceiver::kMessageCount * DatagramReceiver::kMaxMessageBytes;
-constexpr std::chrono::milliseconds kIdleCheckInterval{10};
-constexpr size_t kDatagramsPerClockRead = 4;
-constexpr uint64_t kPrefetchDistance = 3072;  // About two datagrams.
-
-uint64_t GetNextPosition(uint64_t position, size_t plaintext_size) {
-  const uint64_t size = sizeof(ReceivedDatagram) + plaintext_size;
-  return std::min(position + (size + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment,
-                  (position / kRingBytes + 1) * kRingBytes);
-}
+// A datagram that has waited for longer activates another thread.
+constexpr Duration kMaxTaskDelay = std::chrono::microseconds(200);
+constexpr int kReceiveCallsPerTask = 2;
 
 }  // namespace
 
-SendThread::SendThread(DatagramSender& sender, size_t max_datagram_bytes) : sender_(sender) {
-  ring_.reserve(kMaxQueuedBatchCount);
-  while (ring_.size() < kMaxQueuedBatchCount) ring_.emplace_back(max_datagram_bytes);
-  thread_ = std::thread(&SendThread::Run, this);
-}
-
-SendThread::~SendThread() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-  }
-  has_work_.notify_one();
-  thread_.join();
-}
-
-void SendThread::Submit(SendBatch& batch) {
-  {
-    std::unique_lock lock(mutex_);
-    has_progress_.wait(lock, [&] { return submitted_count_ - sent_count_ < ring_.size(); });
-    std::swap(batch, ring_[submitted_count_++ % ring_.size()]);
-  }
-  has_work_.notify_one();
-}
-
-bool SendThread::IsIdle() {
-  const std::lock_guard lock(mutex_);
-  return sent_count_ == submitted_count_;
-}
-
-void SendThread::WaitUntilIdle() {
-  std::unique_lock lock(mutex_);
-  has_progress_.wait(lock, [&] { return sent_count_ == submitted_count_; });
-}
-
-void SendThread::Run() {
-  pthread_setname_np(pthread_self(), "coflow-send");
-  std::unique_lock lock(mutex_);
-  while (true) {
-    has_work_.wait(lock, [&] { return is_stopping_ || sent_count_ < submitted_count_; });
-    if (sent_count_ == submitted_count_) return;
-    SendBatch& batch = ring_[sent_count_ % ring_.size()];
-    lock.unlock();
-    sender_.Send(batch);
-    lock.lock();
-    ++sent_count_;
-    has_progress_.notify_one();
-  }
-}
-
-ReceiveThread::ReceiveThread(const UdpSocket& socket, DatagramReceiver& receiver,
-                             int event_descriptor)
+IoThreads::IoThreads(UdpSocket& socket, DatagramSender& sender, size_t max_datagram_bytes,
+                     int event_descriptor, const std::shared_ptr<const ReceiverConfig>& config)
     : socket_(socket),
-      receiver_(receiver),
-      event_descriptor_(event_descriptor),
-      ring_(std::make_unique_for_overwrite<std::byte[]>(kRingBytes + kMaxRecordBytes +
-                                                        kPrefetchDistance)),
-      thread_(&ReceiveThread::Run, this) {}
+      epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
+      ready_descriptor_(eventfd(1, EFD_CLOEXEC)),
+      received_(event_descriptor),
+      sender_(sender) {
+  for (size_t index = 0; index < socket.GetPartitionCount(); ++index)
+    partitions_.emplace_back(socket, socket.GetPartitionDescriptor(index));
+  SetConfig(config);
+  while (send_ring_.size() < kMaxQueuedSendCount) send_ring_.emplace_back(max_datagram_bytes);
+}
 
-ReceiveThread::~ReceiveThread() {
+IoThreads::~IoThreads() {
+  FinishSends();
+  // The event is level-triggered, so it reaches every thread.
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = kStopTask}};
+  epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, ready_descriptor_, &event);
   {
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard lock(park_mutex_);
     is_stopping_ = true;
   }
-  has_space_.notify_one();
-  if (thread_.joinable()) thread_.join();
-}
-
-std::byte* ReceiveThread::GetRecord(uint64_t position) const {
-  return ring_.get() + position % kRingBytes;
-}
-
-void ReceiveThread::Run() {
-  pthread_setname_np(pthread_self(), "coflow-receive");
-  uint64_t position = 0;
-  const auto get_output = [&] { return GetRecord(position) + sizeof(ReceivedDatagram); };
-  const auto append_record = [&](const ReceivedDatagram& datagram) {
-    std::memcpy(GetRecord(position), &datagram, sizeof datagram);
-    PrefetchForWriting(
-        {GetRecord(position) + kPrefetchDistance, sizeof datagram + datagram.plaintext.size()});
-    position = GetNextPosition(position, datagram.plaintext.size());
-  };
-  do {
-    {
-      std::unique_lock lock(mutex_);
-      has_space_.wait(lock, [&] {
-        return is_stopping_ || position + kMaxBatchRecordBytes <= read_position_ + kRingBytes;
-      });
-      if (is_stopping_) return;
-    }
-    const bool is_drained =
-        receiver_.ReceiveBatch(DatagramReceiver::kMessageCount, append_record, get_output);
-    if (published_position_.exchange(position) != position) Signal();
-    if (is_drained) socket_.Wait(POLLIN, kIdleCheckInterval);
-  } while (receiver_.GetLoad().IsBusy(Clock::now()));
-  is_finished_ = true;
-  Signal();
-}
-
-void ReceiveThread::Signal() {
-  if (!is_signalled_.exchange(true)) eventfd_write(event_descriptor_, 1);
-}
-
-bool ReceiveThread::Deliver(Time end_time, Link::Handler handler) {
-  const uint64_t end = published_position_;
-  uint64_t position = read_position_;
-  for (size_t count = 0; count < kMaxReceiveDatagramCount && position != end; ++count) {
-    ReceivedDatagram datagram;
-    std::memcpy(&datagram, GetRecord(position), sizeof datagram);
-    const uint64_t next_position = GetNextPosition(position, datagram.plaintext.size());
-    if (next_position + kPrefetchDistance <= end) {
-      PrefetchForReading({GetRecord(position) + kPrefetchDistance, next_position - position});
-    }
-    handler(datagram);
-    position = next_position;
-    if (count % kDatagramsPerClockRead == 0 && Clock::now() >= end_time) break;
+  activated_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  for (const int descriptor : {epoll_descriptor_, ready_descriptor_}) {
+    if (descriptor >= 0) close(descriptor);
   }
+}
+
+Result<> IoThreads::Start(size_t thread_count, const cpu_set_t& cpus) try {
+  bool is_scheduled = ScheduleTask(EPOLL_CTL_ADD, ready_descriptor_, kSendTask);
+  for (size_t index = 0; is_scheduled && index < partitions_.size(); ++index)
+    is_scheduled = ScheduleTask(EPOLL_CTL_ADD, socket_.GetPartitionDescriptor(index), index);
+  if (!is_scheduled) return MakeError(ErrorCode::kResourceExhausted, "{}", std::strerror(errno));
+  // In an embedded node any thread can get here, even one that the job has bound to one CPU.
+  const ScopedSignalBlock signal_block;
+  active_count_ = thread_count_ = thread_count;
+  while (threads_.size() < thread_count) {
+    threads_.push_back(StartThreadWithinLimits([this, cpus] {
+      pthread_setname_np(pthread_self(), "coflow-link");
+      sched_setaffinity(0, sizeof cpus, &cpus);
+      RunThread();
+    }));
+  }
+  return {};
+} catch (const std::exception& error) {
+  return MakeError(ErrorCode::kResourceExhausted, "{}", error.what());
+}
+
+void IoThreads::SetConfig(const std::shared_ptr<const ReceiverConfig>& config) {
+  for (Partition& partition : partitions_) partition.receiver.SetConfig(config);
+}
+
+void IoThreads::AddCounters(LinkCounters& counters) const {
+  for (const Partition& partition : partitions_) partition.receiver.AddCounters(counters);
+}
+
+bool IoThreads::ScheduleTask(int operation, int descriptor, uint64_t task) {
+  epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = task}};
+  return epoll_ctl(epoll_descriptor_, operation, descriptor, &event) == 0;
+}
+
+uint64_t IoThreads::TakeTask(bool should_wait) const {
+  epoll_event event{.data = {.u64 = kNoTask}};
+  epoll_wait(epoll_descriptor_, &event, 1, should_wait ? -1 : 0);
+  return event.data.u64;
+}
+
+void IoThreads::RunThread() {
+  for (uint64_t task = kNoTask; task != kStopTask;) {
+    const bool has_sent = TrySendNextBatch();
+    task = TakeTask(/*should_wait=*/false);
+    if (task < partitions_.size()) {
+      if (ReadPartition(task) > kMaxTaskDelay) ActivateThread();
+    } else if (task == kNoTask && !has_sent && !TryPark()) {
+      is_idle_ = true;
+      task = TakeTask(/*should_wait=*/sent_count_ == submitted_count_);
+      is_idle_ = false;
+      // This wait was for the wake-up, and shows no lack of threads.
+      if (task < partitions_.size()) ReadPartition(task);
+    }
+  }
+}
+
+bool IoThreads::TryPark() {
+  if (active_count_ == 1) return false;
+  std::unique_lock lock(park_mutex_);
+  if (active_count_ == 1) return false;
+  --active_count_;
+  activated_.wait(lock, [&] { return activation_count_ > 0 || is_stopping_; });
+  activation_count_ -= activation_count_ > 0;
+  return true;
+}
+
+void IoThreads::ActivateThread() {
+  if (active_count_ == thread_count_) return;
   {
-    const std::lock_guard lock(mutex_);
-    read_position_ = position;
+    const std::lock_guard lock(park_mutex_);
+    if (active_count_ == thread_count_) return;
+    ++active_count_;
+    ++activation_count_;
   }
-  has_space_.notify_one();
-  // The event stays set while the loop is behind, so that neither thread makes a system call for
-  // it.
-  if (HasUndelivered()) return true;
-  eventfd_t event_count = 0;
-  if (eventfd_read(event_descriptor_, &event_count) == 0) is_signalled_ = false;
-  if (!is_finished_ || HasUndelivered()) return true;
-  thread_.join();
-  eventfd_read(event_descriptor_, &event_count);
-  return false;
+  activated_.notify_one();
+}
+
+void IoThreads::RunWaitingTask() {
+  if (active_count_ < thread_count_ || is_idle_) return;
+  const uint64_t task = TakeTask(/*should_wait=*/false);
+  if (task < partitions_.size()) ReadPartition(task);
+  if (task == kSendTask) FinishSends();
+}
+
+Duration IoThreads::ReadPartition(size_t index) {
+  Partition& partition = partitions_[index];
+  const Time start_time = Clock::now();
+  Time first_arrival = start_time;
+  {
+    const std::lock_guard lock(partition.mutex);
+    const auto append = [&](const ReceivedDatagram& datagram) {
+      first_arrival = std::min(first_arrival, datagram.arrival);
+      partition.batch.Append(datagram);
+      if (partition.batch.IsFull()) received_.Push(partition.batch);
+    };
+    for (int call = 0; call < kReceiveCallsPerTask; ++call) {
+      if (partition.receiver.ReceiveBatch(DatagramReceiver::kMessageCount, append)) break;
+    }
+    partition.receiver.FlushReplies(append);
+    received_.Push(partition.batch);
+  }
+  if (received_.IsFull()) {
+    partition.is_paused = true;
+    has_paused_partitions_ = true;
+    // The loop may have emptied the queue before it could see the flags.
+    if (!received_.IsFull()) ResumePartition(index);
+    return {};
+  }
+  ScheduleTask(EPOLL_CTL_MOD, socket_.GetPartitionDescriptor(index), index);
+  return start_time - first_arrival;
+}
+
+void IoThreads::ResumePartition(size_t index) {
+  if (partitions_[index].is_paused.exchange(false))
+    ScheduleTask(EPOLL_CTL_MOD, socket_.GetPartitionDescriptor(index), index);
+}
+
+bool IoThreads::Deliver(Time end_time, size_t max_count, Link::Handler handler) {
+  const bool is_drained = received_.Deliver(end_time, max_count, handler);
+  if (!received_.IsFull() && has_paused_partitions_.exchange(false)) {
+    for (size_t index = 0; index < partitions_.size(); ++index) ResumePartition(index);
+  }
+  return is_drained;
+}
+
+bool IoThreads::SendNextBatch() {
+  if (sent_count_ == submitted_count_) return false;
+  sender_.Send(send_ring_[sent_count_ % kMaxQueuedSendCount]);
+  ++sent_count_;
+  return true;
+}
+
+bool IoThreads::TrySendNextBatch() {
+  if (sent_count_ == submitted_count_) return false;
+  const std::unique_lock lock(sender_mutex_, std::try_to_lock);
+  return lock && SendNextBatch();
+}
+
+void IoThreads::Submit(SendBatch& batch) {
+  if (submitted_count_ - sent_count_ == kMaxQueuedSendCount) {
+    const std::lock_guard lock(sender_mutex_);
+    if (submitted_count_ - sent_count_ == kMaxQueuedSendCount) SendNextBatch();
+  }
+  std::swap(batch, send_ring_[submitted_count_ % kMaxQueuedSendCount]);
+  ++submitted_count_;
+  if (is_idle_) ScheduleTask(EPOLL_CTL_MOD, ready_descriptor_, kSendTask);
+}
+
+void IoThreads::FinishSends() {
+  if (sent_count_ == submitted_count_) return;
+  const std::lock_guard lock(sender_mutex_);
+  while (SendNextBatch()) continue;
 }
 
 }  // namespace coflow

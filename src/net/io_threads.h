@@ -1,82 +1,105 @@
-// The threads that take over sending and receiving while the link is busy. At any time either the
-// event loop or one thread owns a direction, so datagrams are never reordered.
+// The threads that share the link's work with a busy event loop.
+//
+// The kernel steers each peer's datagrams to one of several sockets, its *partition*. A *task*
+// reads one partition: it decrypts a batch, merges and verifies its replies, and queues the results
+// for the loop, which alone runs the protocol. Another task seals and sends the loop's batches. Any
+// thread runs any task, and so does the loop while it has nothing else to do. One thread at a time
+// runs a task, so the datagrams of a peer are never reordered. See journal/several-cores.md.
 #pragma once
+
+#include <sched.h>
 
 #include <condition_variable>
 #include <thread>
 
+#include "net/datagram_queue.h"
 #include "net/datagram_receiver.h"
 #include "net/datagram_sender.h"
 
 namespace coflow {
 
-// In one iteration of the event loop. Timers, the log and the clients advance once in each, so
-// under overload they must get their turn before more is accepted.
-inline constexpr size_t kMaxReceiveDatagramCount = 256;
-
-class SendThread {
+// Only the event loop calls its methods.
+class IoThreads {
  public:
-  // Throws std::system_error if the thread cannot start.
-  SendThread(DatagramSender& sender, size_t max_datagram_bytes);
+  // `event_descriptor` is that of DatagramQueue.
+  IoThreads(UdpSocket& socket, DatagramSender& sender, size_t max_datagram_bytes,
+            int event_descriptor, const std::shared_ptr<const ReceiverConfig>& config);
   // Sends what is queued.
-  ~SendThread();
+  ~IoThreads();
 
-  // Queues `batch` and replaces it with an empty one. Blocks while the queue is full.
+  // The threads run on `cpus`. After a failure only the destructor may follow.
+  Result<> Start(size_t thread_count, const cpu_set_t& cpus);
+  void SetConfig(const std::shared_ptr<const ReceiverConfig>& config);
+  void AddCounters(LinkCounters& counters) const;
+
+  // As in DatagramQueue.
+  bool Deliver(Time end_time, size_t max_count, Link::Handler handler);
+  [[nodiscard]] bool HasUndelivered() const { return received_.HasUndelivered(); }
+  [[nodiscard]] bool NeedsDelivery() const { return received_.NeedsDelivery(); }
+  // No datagram waits in a partition or for Deliver.
+  [[nodiscard]] bool IsIdle() const { return is_idle_ && !HasUndelivered(); }
+  // Runs one task, if all threads are busy and one is waiting.
+  void RunWaitingTask();
+
+  // Queues `batch` and replaces it with an empty one.
   void Submit(SendBatch& batch);
-  // While this holds, the caller may use the sender itself.
-  [[nodiscard]] bool IsIdle();
-  void WaitUntilIdle();
+  // Sends what is queued. Until the next Submit, the caller may use the sender itself.
+  void FinishSends();
 
  private:
-  static constexpr size_t kMaxQueuedBatchCount = 8;
+  static constexpr size_t kMaxQueuedSendCount = 8;
+  // The other tasks are the indexes of the partitions.
+  static constexpr uint64_t kSendTask = UINT64_MAX;
+  static constexpr uint64_t kStopTask = UINT64_MAX - 1;
+  static constexpr uint64_t kNoTask = UINT64_MAX - 2;
 
-  void Run();
+  struct alignas(64) Partition {
+    Partition(const UdpSocket& socket, int descriptor) : receiver(socket, descriptor) {}
 
+    // Only one thread gets the socket's event, so this is never contended. It orders their writes.
+    std::mutex mutex;
+    DatagramReceiver receiver;
+    DatagramBatch batch;
+    std::atomic<bool> is_paused = false;  // It waits for room in the queue.
+  };
+
+  // The task runs once, when `descriptor` is readable.
+  bool ScheduleTask(int operation, int descriptor, uint64_t task);
+  [[nodiscard]] uint64_t TakeTask(bool should_wait) const;
+  void RunThread();
+  // Returns true after it has waited for ActivateThread, and false in the last active thread.
+  bool TryPark();
+  void ActivateThread();
+  // Returns for how long the datagrams had waited for a thread.
+  Duration ReadPartition(size_t index);
+  void ResumePartition(size_t index);
+  // Requires `sender_mutex_`. Returns false if no batch is queued.
+  bool SendNextBatch();
+  bool TrySendNextBatch();
+
+  UdpSocket& socket_;
+  const int epoll_descriptor_;
+  const int ready_descriptor_;  // Always readable.
+  std::deque<Partition> partitions_;
+  std::atomic<bool> has_paused_partitions_ = false;
+  DatagramQueue received_;
+
+  std::mutex sender_mutex_;
   DatagramSender& sender_;
-  std::mutex mutex_;
-  std::condition_variable has_work_;
-  std::condition_variable has_progress_;
-  std::vector<SendBatch> ring_;
-  uint64_t submitted_count_ = 0;
-  uint64_t sent_count_ = 0;
+  std::vector<SendBatch> send_ring_;
+  alignas(64) std::atomic<uint64_t> submitted_count_ = 0;
+  std::atomic<uint64_t> sent_count_ = 0;
+
+  // A wake-up costs as much as ten replies. So only one thread waits for events, and the others are
+  // parked until datagrams wait for them.
+  alignas(64) std::atomic<bool> is_idle_ = false;  // That thread may not see a new batch.
+  std::atomic<size_t> active_count_ = 0;           // Changes only under `park_mutex_`.
+  size_t thread_count_ = 0;
+  std::mutex park_mutex_;
+  std::condition_variable activated_;
+  size_t activation_count_ = 0;  // That no parked thread has taken yet.
   bool is_stopping_ = false;
-  std::thread thread_;
-};
-
-// Owns the receiver from its construction until Deliver returns false.
-class ReceiveThread {
- public:
-  // Makes `event_descriptor`, an eventfd, readable whenever Deliver has new work. Throws
-  // std::system_error if the thread cannot start.
-  ReceiveThread(const UdpSocket& socket, DatagramReceiver& receiver, int event_descriptor);
-  ~ReceiveThread();
-
-  // Passes on a bounded part of what the thread has opened. Returns false once the link is no
-  // longer busy and the last datagram has been delivered.
-  bool Deliver(Time end_time, Link::Handler handler);
-  // True if the next Deliver is due without an event.
-  [[nodiscard]] bool HasUndelivered() const { return read_position_ != published_position_; }
-
- private:
-  void Run();
-  void Signal();
-  [[nodiscard]] std::byte* GetRecord(uint64_t position) const;
-
-  const UdpSocket& socket_;
-  DatagramReceiver& receiver_;
-  int event_descriptor_;
-  // A ring of records, each a ReceivedDatagram and the plaintext that was decrypted to behind it.
-  // Positions only grow.
-  std::unique_ptr<std::byte[]> ring_;
-  std::atomic<uint64_t> published_position_ = 0;
-  std::atomic<bool> is_signalled_ = false;
-  std::atomic<bool> is_finished_ = false;
-
-  std::mutex mutex_;
-  std::condition_variable has_space_;
-  uint64_t read_position_ = 0;  // Only the event loop changes it, under the mutex.
-  bool is_stopping_ = false;
-  std::thread thread_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace coflow

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "base/available_cpus.h"
 #include "base/error.h"
 #include "net/shaped_link.h"
 
@@ -28,11 +29,17 @@ Result<> ValidateOptions(const LinkOptions& options) {
 }  // namespace
 
 Result<std::unique_ptr<Link>> OpenLink(LinkOptions options) {
-  auto socket = ValidateOptions(options).and_then([&] { return UdpSocket::Open(options); });
+  const AvailableCpus cpus = FindAvailableCpus();
+  options.io_thread_count =
+      options.shaping ? 0 : std::min<size_t>(options.io_thread_count, cpus.count - 1);
+  // The event loop can read a partition too.
+  const size_t partition_count = options.io_thread_count > 0 ? options.io_thread_count + 1 : 0;
+  auto socket =
+      ValidateOptions(options).and_then([&] { return UdpSocket::Open(options, partition_count); });
   if (!socket) return tl::unexpected(socket.error());
   const std::optional<ShapingOptions> shaping = options.shaping;
   const uint32_t mtu = options.mtu;
-  auto link = std::make_unique<UdpLink>(std::move(options), std::move(*socket));
+  auto link = std::make_unique<UdpLink>(std::move(options), std::move(*socket), cpus.set);
   if (!shaping) return link;
   return std::make_unique<ShapedLink>(std::move(link), *shaping, mtu);
 }

@@ -35,6 +35,7 @@ inline constexpr uint32_t kMaxMtu = 65535;
   X(link_send_calls, "Send system calls")                                                       \
   X(link_receive_calls, "Receive system calls")                                                 \
   X(link_offloaded_batches, "Batches that an I/O thread sent or received")                      \
+  X(link_merged_replies, "Replies of several datagrams that the link has reassembled")          \
   X(link_unauthenticated_datagrams, "Datagrams dropped for a bad envelope, key or host")        \
   X(link_version_mismatches, "Those of them that claimed another wire format version")          \
   X(link_socket_receive_drops, "Packets that the kernel dropped at the receive socket")         \
@@ -90,8 +91,8 @@ struct LinkOptions {
   uint32_t mtu = 1500;  // Without the extra bytes of an IPv6 header.
   DscpMap dscp_map;
   uint64_t socket_buffer_bytes = 4 << 20;  // Requested, for each direction.
-  // 0: none; 1: for receiving; 2: and for sending. Threads start only when the link is busy.
-  uint32_t io_thread_count = 2;
+  // The most that start once the link is busy. The event loop keeps one of the process's CPUs.
+  uint32_t io_thread_count = 4;
   std::optional<ShapingOptions> shaping;
   // Called rarely, from any thread.
   std::function<void(std::string_view)> log_warning;
@@ -108,6 +109,10 @@ struct ReceivedDatagram {
   uint64_t sequence = 0;
   Bytes plaintext;  // Valid until the handler returns.
   Time arrival;     // In the socket; with shaping, out of the modelled switch port.
+  // The rest is set by ReplyMerger. `sequence` is that of the first datagram.
+  uint32_t datagram_count = 1;
+  // The whole reply that ends `plaintext`, if it has its checksum. The handler may move from it.
+  PayloadRef* verified_reply = nullptr;
 };
 
 class Link {

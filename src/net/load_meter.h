@@ -11,6 +11,8 @@ namespace coflow {
 // See journal/io-threads.md.
 class LoadMeter {
  public:
+  static constexpr Duration kHoldTime = std::chrono::milliseconds(50);
+
   explicit LoadMeter(Duration message_cost) : message_cost_(message_cost) {}
 
   // A message is one datagram, or several under segmentation offload.
@@ -34,7 +36,6 @@ class LoadMeter {
  private:
   static constexpr Duration kWindow = std::chrono::milliseconds(10);
   static constexpr Duration kBusyCost = kWindow / 10;
-  static constexpr Duration kHoldTime = std::chrono::milliseconds(50);
   static constexpr int64_t kBytesPerNanosecond = 3;
   static constexpr int64_t kLargeMessageBytes = 16 << 10;
 

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <system_error>
 
 #include "base/error.h"
 #include "base/signal_mask.h"
@@ -13,6 +12,9 @@
 namespace coflow {
 namespace {
 
+// In one iteration of the event loop. Timers, the log and the clients advance once in each, so
+// under overload they must get their turn before more is accepted.
+constexpr size_t kMaxReceiveDatagramCount = 256;
 // Bounds the reads of unauthenticated datagrams, which no handler counts.
 constexpr int kMaxReceiveCallCount = 16;
 // The handling of one system call's datagrams cannot be interrupted.
@@ -20,7 +22,7 @@ constexpr Duration kMaxBatchTime = std::chrono::microseconds(300);
 
 }  // namespace
 
-UdpLink::UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket)
+UdpLink::UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket, const cpu_set_t& cpus)
     : socket_(std::move(socket)),
       max_datagram_bytes_(options.mtu - kIpUdpBytes),
       io_thread_count_(options.io_thread_count),
@@ -28,12 +30,14 @@ UdpLink::UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket)
       batch_(max_datagram_bytes_),
       sender_(*socket_, options.host, options.boot_id,
               *options.peers.keyring.FindKey(options.peers.keyring.active_id)),
-      receiver_(*socket_, options.host) {
+      receiver_(*socket_, socket_->GetDescriptor(), /*merges_replies=*/!options.shaping),
+      cpus_(cpus) {
+  SetReceiverConfig({.host = options.host});
   SetPeers(std::move(options.peers));
 }
 
 UdpLink::~UdpLink() {
-  receive_thread_.reset();
+  threads_.reset();
   if (event_descriptor_ >= 0) close(event_descriptor_);
 }
 
@@ -57,16 +61,23 @@ void UdpLink::SetSocketWatched(bool is_watched) {
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, socket_->GetDescriptor(), &event);
 }
 
-template <typename Thread, typename... Args>
-void UdpLink::StartThread(std::optional<Thread>& thread, Args&&... args) {
-  try {
-    const ScopedSignalBlock signal_block;  // In an embedded node, any thread can get here.
-    thread.emplace(std::forward<Args>(args)...);
-  } catch (const std::system_error& error) {
-    io_thread_count_ = 0;
-    socket_->LogWarning(
-        fmt::format("cannot start an I/O thread ({}); continuing without them", error.what()));
-  }
+bool UdpLink::StartThreads() {
+  if (threads_ || io_thread_count_ == 0) return threads_ != nullptr;
+  threads_ = std::make_unique<IoThreads>(*socket_, sender_, max_datagram_bytes_, event_descriptor_,
+                                         receiver_config_);
+  const Result<> started = threads_->Start(io_thread_count_, cpus_);
+  if (started) return true;
+  threads_.reset();
+  io_thread_count_ = 0;
+  socket_->LogWarning(fmt::format("cannot start the I/O threads ({}); continuing without them",
+                                  started.error().message));
+  return false;
+}
+
+void UdpLink::SetPartitioned(bool is_partitioned) {
+  if (!socket_->SetPartitioned(is_partitioned)) return;
+  is_partitioned_ = has_unpartitioned_backlog_ = is_partitioned;
+  undrained_count_ = 0;
 }
 
 // A thread takes less from the event loop, and adds more to the total, when the load is bytes
@@ -75,11 +86,12 @@ void UdpLink::StartThread(std::optional<Thread>& thread, Args&&... args) {
 bool UdpLink::NeedsThread(const LoadMeter& load, Time now) {
   if (!load.IsBusy(now)) return false;
   if (load.HasLargeMessages()) return sustained_saturation_.IsSaturated(now);
-  return receive_thread_ || saturation_.IsSaturated(now);
+  return is_partitioned_ || saturation_.IsSaturated(now);
 }
 
 void UdpLink::Dispatch(const ReceivedDatagram& datagram, Handler handler) {
   source_address_ = datagram.source;
+  merged_reply_count_ += datagram.verified_reply != nullptr;
   handler(datagram);
 }
 
@@ -90,42 +102,59 @@ bool UdpLink::ReceiveInline(Time end_time, Handler handler) {
     handler(datagram);
   };
   Time now = Clock::now();
+  bool is_drained = false;
   for (int call = 0; call < kMaxReceiveCallCount && undrained_count_ < max_count; ++call) {
-    const bool is_drained = receiver_.ReceiveBatch(max_message_count_, count_and_handle,
-                                                   []() -> std::byte* { return nullptr; });
+    is_drained = receiver_.ReceiveBatch(max_message_count_, count_and_handle);
     const Time start_time = std::exchange(now, Clock::now());
     if (now - start_time > kMaxBatchTime) {
       max_message_count_ = (max_message_count_ + 1) / 2;
     } else if (!is_drained && max_message_count_ < DatagramReceiver::kMessageCount) {
       ++max_message_count_;
     }
-    if (is_drained) {
-      undrained_count_ = 0;
-      return true;
-    }
-    if (now >= end_time) break;
+    if (is_drained || now >= end_time) break;
   }
-  return false;
+  receiver_.FlushReplies(count_and_handle);
+  if (is_drained) undrained_count_ = 0;
+  return is_drained;
+}
+
+// After a change, the sockets that had the earlier datagrams are read first.
+void UdpLink::ReceiveFromThreads(Time end_time, Handler handler) {
+  if (is_partitioned_ && ReceiveInline(end_time, handler)) has_unpartitioned_backlog_ = false;
+  if (has_unpartitioned_backlog_) return;
+  size_t count = 0;
+  size_t byte_count = 0;
+  const auto count_and_handle = [&](const ReceivedDatagram& datagram) {
+    ++count;
+    byte_count += datagram.plaintext.size();
+    handler(datagram);
+  };
+  const bool is_drained = threads_->Deliver(end_time, kMaxReceiveDatagramCount, count_and_handle);
+  const Time now = Clock::now();
+  offloaded_batch_count_ += count > 0;
+  partition_load_.Record(now, count, byte_count);
+  if (!is_drained || !is_partitioned_) return;
+  if (now < end_time) threads_->RunWaitingTask();
+  if (now > partition_time_ + LoadMeter::kHoldTime && !partition_load_.IsBusy(now) &&
+      threads_->IsIdle()) {
+    SetPartitioned(false);
+  }
 }
 
 void UdpLink::Receive(Time now, Time end_time, bool is_readable, Handler handler) {
   if (!is_readable && !HasUndelivered()) return;
   const auto dispatch = [&](const ReceivedDatagram& datagram) { Dispatch(datagram, handler); };
-  if (receive_thread_) {
-    ++offloaded_batch_count_;
-    if (!receive_thread_->Deliver(end_time, dispatch)) receive_thread_.reset();
-  } else {
-    const LoadMeter& load = receiver_.GetLoad();
-    // A loop that is being preempted falls behind without using a whole core.
-    const bool is_behind = !ReceiveInline(end_time, dispatch) &&
-                           undrained_count_ >= kMaxReceiveDatagramCount && load.IsBusy(now) &&
-                           !load.HasLargeMessages();
-    if (io_thread_count_ >= 1 && (is_behind || NeedsThread(load, now))) {
-      undrained_count_ = 0;
-      StartThread(receive_thread_, *socket_, receiver_, event_descriptor_);
-    }
+  if (is_partitioned_ || (threads_ && threads_->NeedsDelivery()))
+    return ReceiveFromThreads(end_time, dispatch);
+  const LoadMeter& load = receiver_.GetLoad();
+  // A loop that is being preempted falls behind without using a whole core.
+  const bool is_behind = !ReceiveInline(end_time, dispatch) &&
+                         undrained_count_ >= kMaxReceiveDatagramCount && load.IsBusy(now) &&
+                         !load.HasLargeMessages();
+  if (io_thread_count_ > 0 && (is_behind || NeedsThread(load, now)) && StartThreads()) {
+    partition_time_ = now;
+    SetPartitioned(true);
   }
-  SetSocketWatched(!receive_thread_);
 }
 
 MutableBytes UdpLink::ReserveDatagram() {
@@ -202,15 +231,20 @@ Time UdpLink::Flush(Time now) {
 
 void UdpLink::SubmitBatch(Time now) {
   send_load_.Record(now, sender_.CountMessages(batch_), batch_.GetByteCount());
-  is_send_offloaded_ = io_thread_count_ >= 2 &&
+  is_send_offloaded_ = io_thread_count_ > 0 &&
                        (is_send_offloaded_ ? send_load_.IsBusy(now) : NeedsThread(send_load_, now));
-  if (is_send_offloaded_ && !send_thread_) StartThread(send_thread_, sender_, max_datagram_bytes_);
-  if (send_thread_ && (is_send_offloaded_ || !send_thread_->IsIdle())) {
+  if (is_send_offloaded_ && StartThreads()) {
     ++offloaded_batch_count_;
-    send_thread_->Submit(batch_);
-  } else {
-    sender_.Send(batch_);
+    return threads_->Submit(batch_);
   }
+  if (threads_) threads_->FinishSends();
+  sender_.Send(batch_);
+}
+
+void UdpLink::SetReceiverConfig(ReceiverConfig config) {
+  receiver_config_ = std::make_shared<const ReceiverConfig>(std::move(config));
+  receiver_.SetConfig(receiver_config_);
+  if (threads_) threads_->SetConfig(receiver_config_);
 }
 
 void UdpLink::SetConfiguredAddress(PeerAddress& address,
@@ -246,9 +280,11 @@ void UdpLink::SetPeerAddress(HostId peer, std::string_view address) {
 
 void UdpLink::SetIdentity(HostId host, BootId boot_id) {
   Flush(Clock::now());
-  if (send_thread_) send_thread_->WaitUntilIdle();
+  if (threads_) threads_->FinishSends();
   sender_.SetIdentity(host, boot_id);
-  receiver_.SetHost(host);
+  ReceiverConfig config = *receiver_config_;
+  config.host = host;
+  SetReceiverConfig(std::move(config));
 }
 
 void UdpLink::SetPeers(LinkPeers peers) {
@@ -257,10 +293,14 @@ void UdpLink::SetPeers(LinkPeers peers) {
   for (size_t host = 0; host < addresses_.size(); ++host)
     SetConfiguredAddress(addresses_[host], peers.addresses[host]);
   if (const ClusterKey* key = peers.keyring.FindKey(peers.keyring.active_id)) {
-    if (send_thread_) send_thread_->WaitUntilIdle();
+    if (threads_) threads_->FinishSends();
     sender_.SetKey(*key);
   }
-  receiver_.SetPeers(peers);
+  ReceiverConfig config{.host = receiver_config_->host,
+                        .keyring = std::move(peers.keyring),
+                        .first_joiner_id = peers.first_joiner_id};
+  for (const auto& address : peers.addresses) config.is_member.push_back(address.has_value());
+  SetReceiverConfig(std::move(config));
 }
 
 Result<> UdpLink::SetImpairments(const Impairments& /*impairments*/) {
@@ -272,6 +312,8 @@ LinkCounters UdpLink::GetCounters() const {
   LinkCounters counters;
   sender_.AddCounters(counters);
   receiver_.AddCounters(counters);
+  if (threads_) threads_->AddCounters(counters);
+  counters.link_merged_replies = merged_reply_count_;
   counters.link_offloaded_batches = offloaded_batch_count_;
   counters.link_socket_receive_drops = socket_->GetKernelDropCount();
   return counters;

@@ -8,8 +8,8 @@ namespace coflow {
 
 class UdpLink final : public Link {
  public:
-  // `options` must be valid; see OpenLink.
-  UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket);
+  // `options` must be valid; see OpenLink. The I/O threads run on `cpus`.
+  UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket, const cpu_set_t& cpus);
   ~UdpLink() override;
 
   Result<> Attach(int epoll_descriptor, uint64_t token) override;
@@ -49,9 +49,7 @@ class UdpLink final : public Link {
     SocketAddress current;
   };
 
-  [[nodiscard]] bool HasUndelivered() const {
-    return receive_thread_ && receive_thread_->HasUndelivered();
-  }
+  [[nodiscard]] bool HasUndelivered() const { return threads_ && threads_->HasUndelivered(); }
   [[nodiscard]] bool IsMember(HostId peer) const {
     return peer < addresses_.size() && addresses_[peer].configured;
   }
@@ -65,8 +63,11 @@ class UdpLink final : public Link {
   void SetLearnedAddress(HostId peer, const SocketAddress& configured);
   bool NeedsThread(const LoadMeter& load, Time now);
   void SubmitBatch(Time now);
-  template <typename Thread, typename... Args>
-  void StartThread(std::optional<Thread>& thread, Args&&... args);
+  // Returns true if they run.
+  bool StartThreads();
+  void SetPartitioned(bool is_partitioned);
+  void ReceiveFromThreads(Time end_time, Handler handler);
+  void SetReceiverConfig(ReceiverConfig config);
 
   std::unique_ptr<UdpSocket> socket_;
   size_t max_datagram_bytes_;
@@ -91,12 +92,18 @@ class UdpLink final : public Link {
   LoadMeter send_load_{std::chrono::microseconds(10)};
   SaturationMeter saturation_{std::chrono::milliseconds(10), 0.8};
   SaturationMeter sustained_saturation_{std::chrono::milliseconds(500), 0.97};
+  LoadMeter partition_load_{std::chrono::microseconds(1)};
   bool is_send_offloaded_ = false;
+  bool is_partitioned_ = false;
+  bool has_unpartitioned_backlog_ = false;  // The first socket has not been empty since the change.
+  Time partition_time_;
+  uint64_t merged_reply_count_ = 0;
   uint64_t offloaded_batch_count_ = 0;
   DatagramSender sender_;
   DatagramReceiver receiver_;
-  std::optional<SendThread> send_thread_;
-  std::optional<ReceiveThread> receive_thread_;
+  std::shared_ptr<const ReceiverConfig> receiver_config_;
+  cpu_set_t cpus_;
+  std::unique_ptr<IoThreads> threads_;  // They wait without cost while the link is not busy.
 };
 
 }  // namespace coflow

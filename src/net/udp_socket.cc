@@ -4,7 +4,6 @@
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
-#include <poll.h>
 #include <unistd.h>
 
 #include <bit>
@@ -12,6 +11,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "net/envelope.h"
 
 namespace coflow {
 namespace {
@@ -42,9 +42,10 @@ int SocketCalls::SetOption(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value);
 }
 
-Result<std::unique_ptr<UdpSocket>> UdpSocket::Open(const LinkOptions& options) {
+Result<std::unique_ptr<UdpSocket>> UdpSocket::Open(const LinkOptions& options,
+                                                   size_t partition_count) {
   std::unique_ptr<UdpSocket> socket(new UdpSocket(options));
-  return socket->Configure(options).map([&] { return std::move(socket); });
+  return socket->Configure(options, partition_count).map([&] { return std::move(socket); });
 }
 
 UdpSocket::UdpSocket(const LinkOptions& options)
@@ -54,12 +55,12 @@ UdpSocket::UdpSocket(const LinkOptions& options)
       log_warning_(options.log_warning) {}
 
 UdpSocket::~UdpSocket() {
-  for (SendSocket& socket : send_sockets_) {
-    socket.fork_guard.Reset();
-    if (socket.descriptor >= 0) close(socket.descriptor);
+  for (const auto sockets : {std::span<BoundSocket>(send_sockets_), std::span(receive_sockets_)}) {
+    for (BoundSocket& socket : sockets) {
+      socket.fork_guard.Reset();
+      if (socket.descriptor >= 0) close(socket.descriptor);
+    }
   }
-  fork_guard_.Reset();
-  if (descriptor_ >= 0) close(descriptor_);
 }
 
 tl::unexpected<Error> UdpSocket::MakeSocketError(std::string_view action) const {
@@ -96,27 +97,45 @@ uint16_t UdpSocket::SharePort(int descriptor) const {
   return address.GetPort();
 }
 
-Result<> UdpSocket::Configure(const LinkOptions& options) {
+Result<> UdpSocket::AddReceiveSocket() {
+  return OpenSocket(address_.GetPort(), {{SOL_SOCKET, SO_REUSEPORT, 1},
+                                         {SOL_SOCKET, SO_RCVBUF, buffer_bytes_},
+                                         {SOL_SOCKET, SO_TIMESTAMPNS, 1},
+                                         {IPPROTO_IP, IP_RECVTOS, 1},
+                                         {IPPROTO_IPV6, IPV6_RECVTCLASS, 1}})
+      .map([&](int descriptor) {
+        receive_sockets_.push_back({.descriptor = descriptor, .fork_guard = ForkGuard(descriptor)});
+      });
+}
+
+// The program gets the UDP payload, and returns the index of a socket; see socket(7). A load beyond
+// the payload ends it with 0.
+Result<> UdpSocket::SetPartitioned(bool is_partitioned) {
+  std::vector<sock_filter> filter{BPF_STMT(BPF_RET | BPF_K, 0)};
+  if (is_partitioned) {
+    filter = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kEnvelopeHostOffset),
+              BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<uint32_t>(GetPartitionCount())),
+              BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1), BPF_STMT(BPF_RET | BPF_A, 0)};
+  }
+  const sock_fprog program{.len = static_cast<uint16_t>(filter.size()), .filter = filter.data()};
+  if (setsockopt(GetDescriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) !=
+      0)
+    return MakeSocketError("configure");
+  return {};
+}
+
+Result<> UdpSocket::Configure(const LinkOptions& options, size_t partition_count) {
   // Without SO_REUSEPORT, so that it fails if another node has the port.
   const Result<int> exclusive = OpenSocket(address_.GetPort(), {});
   if (!exclusive) return tl::unexpected(exclusive.error());
   send_sockets_[0].port = SharePort(*exclusive);
   address_ = address_.WithPort(send_sockets_[0].port);
-  const Result<int> shared = OpenSocket(address_.GetPort(), {{SOL_SOCKET, SO_REUSEPORT, 1},
-                                                             {SOL_SOCKET, SO_RCVBUF, buffer_bytes_},
-                                                             {SOL_SOCKET, SO_TIMESTAMPNS, 1},
-                                                             {IPPROTO_IP, IP_RECVTOS, 1},
-                                                             {IPPROTO_IPV6, IPV6_RECVTCLASS, 1}});
+  Result<> result = AddReceiveSocket();
   close(*exclusive);
-  if (!shared) return tl::unexpected(shared.error());
-  descriptor_ = *shared;
-  fork_guard_ = ForkGuard(descriptor_);
-  sock_filter select_first_socket = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{.len = 1, .filter = &select_first_socket};
-  if (setsockopt(descriptor_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) !=
-      0) {
-    return MakeSocketError("configure");
-  }
+  // A closed socket's index goes to the last one, so those that can be replaced must come last.
+  while (result && GetPartitionCount() < partition_count) result = AddReceiveSocket();
+  if (result) result = SetPartitioned(false);
+  if (!result) return result;
   receive_capacity_ = ComputeReceiveCapacity(ReadReceiveBufferSize(), options.mtu);
   return ReplaceSendSocket(0).map([&] {
     supports_segmentation_ = calls_.SetOption(GetSendDescriptor(0), SOL_UDP, UDP_SEGMENT, 0) == 0;
@@ -124,7 +143,7 @@ Result<> UdpSocket::Configure(const LinkOptions& options) {
 }
 
 Result<> UdpSocket::ReplaceSendSocket(uint8_t port_index) {
-  SendSocket& socket = send_sockets_[port_index];
+  BoundSocket& socket = send_sockets_[port_index];
   // PMTUDISC_PROBE sets DF and ignores the path MTU learned from ICMP, which is unauthenticated.
   // RECVERR makes a send fail if the qdisc drops it. It also queues ICMP errors, which are never
   // read, so the receive buffer is as small as possible.
@@ -148,7 +167,7 @@ Result<> UdpSocket::ReplaceSendSocket(uint8_t port_index) {
 uint64_t UdpSocket::ReadReceiveBufferSize() const {
   int doubled_bytes = 0;
   socklen_t size = sizeof doubled_bytes;
-  getsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &doubled_bytes, &size);
+  getsockopt(GetDescriptor(), SOL_SOCKET, SO_RCVBUF, &doubled_bytes, &size);
   if (doubled_bytes / 2 < buffer_bytes_) {
     LogWarning(fmt::format(
         "net.core.rmem_max caps the socket buffer at {0} bytes, below socket_buffer_bytes = {1}; "
@@ -159,15 +178,14 @@ uint64_t UdpSocket::ReadReceiveBufferSize() const {
 }
 
 uint64_t UdpSocket::GetKernelDropCount() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof values;
-  getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS];
-}
-
-void UdpSocket::Wait(short events, std::chrono::milliseconds timeout) const {
-  pollfd entry{.fd = descriptor_, .events = events};
-  poll(&entry, 1, static_cast<int>(timeout.count()));
+  uint64_t count = 0;
+  for (const BoundSocket& socket : receive_sockets_) {
+    std::array<uint32_t, SK_MEMINFO_VARS> values{};
+    socklen_t size = sizeof values;
+    getsockopt(socket.descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+    count += values[SK_MEMINFO_DROPS];
+  }
+  return count;
 }
 
 void UdpSocket::LogWarning(std::string_view message) const {

@@ -1,5 +1,6 @@
-// The link's UDP sockets: one that receives, and others that only send. The first of those shares
-// the port; the rest open ephemeral ports at their first use (see kSourcePortCount).
+// The link's UDP sockets: one that receives, the partitions that receive in its place under load,
+// and others that only send. The first of those shares the port; the rest open ephemeral ports at
+// their first use (see kSourcePortCount).
 //
 // A datagram counts against its socket's send buffer until the device has sent it, so datagrams
 // that wait for the link-layer address of a dead host can fill the buffer for seconds. A socket
@@ -36,16 +37,23 @@ class SharedCounter {
 
 class UdpSocket {
  public:
-  static Result<std::unique_ptr<UdpSocket>> Open(const LinkOptions& options);
+  static Result<std::unique_ptr<UdpSocket>> Open(const LinkOptions& options,
+                                                 size_t partition_count = 0);
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;
   ~UdpSocket();
 
-  [[nodiscard]] int GetDescriptor() const { return descriptor_; }
+  [[nodiscard]] int GetDescriptor() const { return receive_sockets_.front().descriptor; }
+  [[nodiscard]] size_t GetPartitionCount() const { return receive_sockets_.size() - 1; }
+  [[nodiscard]] int GetPartitionDescriptor(size_t index) const {
+    return receive_sockets_[index + 1].descriptor;
+  }
+  // Whether further datagrams go to the partitions, by their senders' host ids.
+  Result<> SetPartitioned(bool is_partitioned);
   // One thread at a time may use these two.
   // Negative if the socket cannot be opened.
   int GetSendDescriptor(uint8_t port_index) {
-    const SendSocket& socket = send_sockets_[port_index];
+    const BoundSocket& socket = send_sockets_[port_index];
     return socket.descriptor >= 0 || ReplaceSendSocket(port_index) ? socket.descriptor : -1;
   }
   // The kernel still sends what the old socket has queued. After a failure the old one stays in
@@ -58,8 +66,6 @@ class UdpSocket {
   // A packet that GRO coalesced counts once.
   [[nodiscard]] uint64_t GetKernelDropCount() const;
 
-  // Waits for poll(2) `events`.
-  void Wait(short events, std::chrono::milliseconds timeout) const;
   void LogWarning(std::string_view message) const;
 
  private:
@@ -68,14 +74,15 @@ class UdpSocket {
     int name;
     int value;
   };
-  struct SendSocket {
+  struct BoundSocket {
     int descriptor = -1;
     uint16_t port = 0;
     ForkGuard fork_guard;
   };
 
   explicit UdpSocket(const LinkOptions& options);
-  Result<> Configure(const LinkOptions& options);
+  Result<> Configure(const LinkOptions& options, size_t partition_count);
+  Result<> AddReceiveSocket();
   [[nodiscard]] tl::unexpected<Error> MakeSocketError(std::string_view action) const;
   // Returns a descriptor that is bound to `port` of address_.
   [[nodiscard]] Result<int> OpenSocket(uint16_t port, std::initializer_list<Option> options) const;
@@ -83,9 +90,9 @@ class UdpSocket {
   [[nodiscard]] uint16_t SharePort(int descriptor) const;
   [[nodiscard]] uint64_t ReadReceiveBufferSize() const;
 
-  int descriptor_ = -1;
-  ForkGuard fork_guard_;
-  std::array<SendSocket, kSourcePortCount> send_sockets_;
+  // Their indexes are those that the kernel gives them among the sockets of the port.
+  std::vector<BoundSocket> receive_sockets_;
+  std::array<BoundSocket, kSourcePortCount> send_sockets_;
   SocketAddress address_;
   int buffer_bytes_;
   SocketCalls& calls_;

@@ -231,7 +231,8 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         // descheduled within a batch.
         now_ = Clock::now();
         if (datagram.peer == kUnknownHost) return HandleJoinRequest(datagram);
-        const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence};
+        const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence,
+                                    datagram.datagram_count};
         if (Prober::IsProbe(datagram.plaintext)) {
           has_only_messages_ = false;
           if (node_->AcceptDatagram(now_, origin))
@@ -242,7 +243,9 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
         socket_delay_ = now_ - datagram.arrival;
         node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
-        node_->HandleDatagram(now_, origin, datagram.plaintext);
+        node_->HandleDatagram(
+            now_, origin, datagram.plaintext,
+            datagram.verified_reply != nullptr ? std::move(*datagram.verified_reply) : nullptr);
       });
   ServeClients(events);
   if (HasToken(events, kTaskToken)) {

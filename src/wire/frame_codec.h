@@ -39,25 +39,41 @@ bool HasFrameType(Bytes frame) {
   return std::to_integer<size_t>(frame.front()) / 2 == kTagOf<Frame, Message>;
 }
 
-// Passes each frame of a known type to `visitor`. Stops at the first malformed frame, and then
-// returns false.
+struct EncodedFrame {
+  const std::byte* start = nullptr;
+  size_t type = 0;
+  Bytes fields;
+  Bytes tail;
+};
+
+// Passes each frame to `visitor`. Stops and returns false at the first malformed frame, or once
+// `visitor` returns false.
 template <typename Visitor>
-bool DecodeFrames(Bytes plaintext, Visitor&& visitor) {
+bool SplitFrames(Bytes plaintext, Visitor&& visitor) {
   while (!plaintext.empty()) {
     const std::optional<Bytes> bytes = TakePart(plaintext);
     if (!bytes) return false;
     for (Decoder part(*bytes); part.GetRemainingSize() > 0;) {
+      const std::byte* const start = bytes->last(part.GetRemainingSize()).data();
       uint64_t header = 0;
       Bytes fields;
       part(header, fields);
       const Bytes tail = header % 2 != 0 ? part.GetRaw(part.GetRemainingSize()) : Bytes();
-      if (!part.IsValid()) return false;
-      Decoder decoder(fields, tail);
-      DecodeAlternative<Frame>(header / 2, decoder, visitor);
-      if (!decoder.IsValid()) return false;
+      if (!part.IsValid() || !visitor(EncodedFrame{start, header / 2, fields, tail})) return false;
     }
   }
   return true;
+}
+
+// Passes each frame of a known type to `visitor`. Stops at the first malformed frame, and then
+// returns false.
+template <typename Visitor>
+bool DecodeFrames(Bytes plaintext, Visitor&& visitor) {
+  return SplitFrames(plaintext, [&](const EncodedFrame& frame) {
+    Decoder decoder(frame.fields, frame.tail);
+    DecodeAlternative<Frame>(frame.type, decoder, visitor);
+    return decoder.IsValid();
+  });
 }
 
 }  // namespace coflow

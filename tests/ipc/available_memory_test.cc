@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "base/available_cpus.h"
+
 namespace coflow {
 namespace {
 
@@ -25,6 +27,13 @@ TEST(AvailableMemoryTest, RespectsTheLimitsOfBothCgroupVersions) {
   write_file("version1", "5:cpu,cpuacct:/\n4:memory:/jobs/one\n0::/\n");
   EXPECT_EQ(EstimateCgroupMemory(root / "version2", root), 8000);
   EXPECT_EQ(EstimateCgroupMemory(root / "version1", root), 3000);
+  EXPECT_EQ(CountCgroupCpus(root / "version2", root), SIZE_MAX);
+  write_file("jobs/cpu.max", "250000 100000\n");
+  write_file("jobs/one/cpu.max", "max 100000\n");
+  write_file("cpu,cpuacct/cpu.cfs_quota_us", "50000\n");
+  write_file("cpu,cpuacct/cpu.cfs_period_us", "10000\n");
+  EXPECT_EQ(CountCgroupCpus(root / "version2", root), 2);
+  EXPECT_EQ(CountCgroupCpus(root / "version1", root), 5);
   std::filesystem::remove_all(root);
 }
 

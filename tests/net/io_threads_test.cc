@@ -4,7 +4,11 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include <map>
+
+#include "base/available_cpus.h"
 #include "net/test_host.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -31,86 +35,145 @@ TEST(LoadMeterTest, TellsBulkFromSmallMessages) {
   EXPECT_FALSE(meter.HasLargeMessages());
 }
 
-class IoThreadTest : public ::testing::Test {
+// The threads are those of host 0, and hosts 1 to 3 are its peers.
+class IoThreadsTest : public ::testing::Test {
  protected:
-  TestHost peer{1};
+  static constexpr size_t kPartitionCount = 2;
+
+  IoThreadsTest() {
+    for (HostId host = 1; host <= 3; ++host) {
+      TestHost& peer = peers.emplace_back(host);
+      peer.peers.addresses[0] = socket->GetBoundAddress();
+      peer.link->SetPeers(peer.peers);
+    }
+    config.keyring = peers[0].peers.keyring;
+    sender.emplace(*socket, 0, 1, config.keyring.keys[0]);
+    threads.emplace(*socket, *sender, 1472, event.fd, std::make_shared<ReceiverConfig>(config));
+    EXPECT_TRUE(threads->Start(3, FindAvailableCpus().set));
+    EXPECT_TRUE(socket->SetPartitioned(true));
+  }
+  ~IoThreadsTest() override {
+    threads.reset();
+    close(event.fd);
+  }
+
+  // Runs the event loop's part until `count` datagrams have arrived in all.
+  void DeliverUntil(size_t count) {
+    while (delivered_count < count) {
+      ASSERT_TRUE(threads->HasUndelivered() || poll(&event, 1, 30'000) == 1);
+      threads->Deliver(kNever, 7, [&](const ReceivedDatagram& datagram) {
+        delivered_count += datagram.datagram_count;
+        if (datagram.verified_reply != nullptr) return replies.push_back(*datagram.verified_reply);
+        uint32_t& sequence = sequences[datagram.peer].emplace_back();
+        std::memcpy(&sequence, datagram.plaintext.data(), sizeof sequence);
+        EXPECT_EQ(datagram.plaintext.back(), static_cast<std::byte>(sequence));
+      });
+      threads->RunWaitingTask();
+    }
+  }
+  void WaitUntil(const std::function<bool(const LinkCounters&)>& condition) {
+    ASSERT_TRUE(peers[0].PollUntil([&] {
+      LinkCounters counters;
+      threads->AddCounters(counters);
+      return condition(counters);
+    }));
+  }
+
+  std::deque<TestHost> peers;
   std::unique_ptr<UdpSocket> socket =
-      UdpSocket::Open({.bind_address = {INADDR_LOOPBACK, 0}}).value();
+      UdpSocket::Open({.bind_address = {INADDR_LOOPBACK, 0}}, kPartitionCount).value();
+  ReceiverConfig config{.host = 0, .is_member = std::vector(4, true)};
+  pollfd event{.fd = eventfd(0, EFD_NONBLOCK), .events = POLLIN};
+  std::optional<DatagramSender> sender;
+  std::optional<IoThreads> threads;
+  size_t delivered_count = 0;
+  std::map<HostId, std::vector<uint32_t>> sequences;
+  std::vector<PayloadRef> replies;
 };
 
-TEST_F(IoThreadTest, SendThreadSendsEveryQueuedBatchInOrderBeforeItStops) {
-  DatagramSender sender(*socket, 0, 1, peer.peers.keyring.keys[0]);
-  {
-    SendThread thread(sender, 1472);
-    SendBatch batch(1472);
-    for (uint32_t sequence = 0; sequence < 100; ++sequence) {
-      const MutableBytes plaintext = batch.ReservePlaintext();
-      std::memcpy(plaintext.data(), &sequence, sizeof sequence);
-      plaintext[4] = static_cast<std::byte>(sequence);
-      batch.Commit({.peer = 1, .address = peer.link->GetBoundAddress()}, 5, std::nullopt);
-      thread.Submit(batch);
-      ASSERT_TRUE(batch.IsEmpty());
+TEST_F(IoThreadsTest, SendsEveryQueuedBatchInOrderBeforeItStops) {
+  SendBatch batch(1472);
+  for (uint32_t sequence = 0; sequence < 100; ++sequence) {
+    const MutableBytes plaintext = batch.ReservePlaintext();
+    std::memcpy(plaintext.data(), &sequence, sizeof sequence);
+    plaintext[4] = static_cast<std::byte>(sequence);
+    batch.Commit({.peer = 1, .address = peers[0].link->GetBoundAddress()}, 5, std::nullopt);
+    threads->Submit(batch);
+    ASSERT_TRUE(batch.IsEmpty());
+    // A thread must send these without a further call.
+    if (sequence < 50) {
+      ASSERT_TRUE(peers[0].PollUntil([&] { return peers[0].sequences.size() > sequence; }));
     }
   }
-  EXPECT_EQ(peer.TakeSequences(100), MakeSequence(100));
+  threads.reset();
+  EXPECT_EQ(peers[0].TakeSequences(100), MakeSequence(100));
 }
 
-TEST_F(IoThreadTest, ReceiveThreadHandsBackTheSocketWithoutLossOrReordering) {
-  peer.peers.addresses[0] = socket->GetBoundAddress();
-  peer.link->SetPeers(peer.peers);
-  peer.SendSequence(0, 50);
-  DatagramReceiver receiver(*socket, 0);
-  receiver.SetPeers(peer.peers);
-  std::vector<uint32_t> sequences;
-  const auto record = [&](const ReceivedDatagram& datagram) {
-    std::memcpy(&sequences.emplace_back(), datagram.plaintext.data(), sizeof(uint32_t));
-  };
-  pollfd event{.fd = eventfd(0, EFD_NONBLOCK), .events = POLLIN};
-  for (const Time deadline = Clock::now() + 30s; sequences.size() < 50;) {
-    ASSERT_LT(Clock::now(), deadline);
-    socket->Wait(POLLIN, 1000ms);
-    ReceiveThread thread(*socket, receiver, event.fd);
-    do {
-      ASSERT_TRUE(thread.HasUndelivered() || poll(&event, 1, 30'000) == 1);
-    } while (thread.Deliver(kNever, record));
+TEST_F(IoThreadsTest, KeepsTheDatagramsOfEachPeerIntactAndInOrder) {
+  constexpr uint32_t kRoundSize = 15;  // Fits in the default socket buffer.
+  constexpr uint32_t kDatagramCount = 200 * kRoundSize;
+  for (uint32_t sequence = 0; sequence < kDatagramCount; ++sequence) {
+    for (TestHost& peer : peers)
+      peer.Commit({0}, sequence, kFullPlaintextBytes - sequence / 5 % 99);
+    if (sequence % kRoundSize != kRoundSize - 1) continue;
+    for (TestHost& peer : peers) peer.link->Flush(Clock::now());
+    ASSERT_NO_FATAL_FAILURE(DeliverUntil(peers.size() * (sequence + 1 - kRoundSize / 2)));
+    // The partitions must keep their indexes among the sockets of the port.
+    ASSERT_TRUE(socket->ReplaceSendSocket(0));
   }
-  EXPECT_EQ(sequences, MakeSequence(50));
-  EXPECT_EQ(poll(&event, 1, 0), 0);
-  close(event.fd);
+  DeliverUntil(peers.size() * kDatagramCount);
+  for (HostId host = 1; host <= 3; ++host) EXPECT_EQ(sequences[host], MakeSequence(kDatagramCount));
 }
 
-// The ring wraps twice, unless the machine is so slow that the thread ends and is started again.
-TEST_F(IoThreadTest, ReceiveThreadKeepsPlaintextsIntactAroundItsRing) {
-  constexpr uint32_t kRoundSize = 40;  // Fits in the default socket buffer.
-  constexpr uint32_t kDatagramCount = 600 * kRoundSize;
-  const auto get_size = [](uint32_t sequence) { return kFullPlaintextBytes - sequence / 20 % 99; };
-  peer.peers.addresses[0] = socket->GetBoundAddress();
-  peer.link->SetPeers(peer.peers);
-  DatagramReceiver receiver(*socket, 0);
-  receiver.SetPeers(peer.peers);
-  uint32_t received_count = 0;
-  const auto verify = [&](const ReceivedDatagram& datagram) {
-    std::vector<std::byte> expected(get_size(received_count),
-                                    static_cast<std::byte>(received_count));
-    std::memcpy(expected.data(), &received_count, sizeof received_count);
-    EXPECT_TRUE(std::ranges::equal(datagram.plaintext, expected)) << received_count;
-    ++received_count;
-  };
-  pollfd event{.fd = eventfd(0, EFD_NONBLOCK), .events = POLLIN};
-  std::optional<ReceiveThread> thread;
-  const Time deadline = Clock::now() + 120s;
-  for (uint32_t sent_count = 0; received_count < kDatagramCount && Clock::now() < deadline;) {
-    for (; sent_count < std::min(received_count + kRoundSize, kDatagramCount); ++sent_count) {
-      peer.Commit({0}, sent_count, get_size(sent_count));
-    }
-    peer.link->Flush(Clock::now());
-    if (!thread) thread.emplace(*socket, receiver, event.fd);
-    ASSERT_TRUE(thread->HasUndelivered() || poll(&event, 1, 30'000) == 1);
-    if (!thread->Deliver(kNever, verify)) thread.reset();
+TEST_F(IoThreadsTest, FullQueueLeavesDatagramsInTheSocketUntilTheLoopCatchesUp) {
+  constexpr uint32_t kCount = DatagramQueue::kMaxBatchCount + 20;
+  for (uint32_t sequence = 0; sequence < kCount; ++sequence) {
+    peers[0].Commit({0}, sequence, 10);
+    peers[0].link->Flush(Clock::now());
+    if (sequence >= DatagramQueue::kMaxBatchCount) continue;
+    // Each datagram gets a batch of its own.
+    WaitUntil(
+        [&](const LinkCounters& counters) { return counters.link_datagrams_received > sequence; });
   }
-  EXPECT_EQ(received_count, kDatagramCount);
-  thread.reset();
-  close(event.fd);
+  LinkCounters counters;
+  threads->AddCounters(counters);
+  EXPECT_LT(counters.link_datagrams_received, kCount);
+  DeliverUntil(kCount);
+  EXPECT_EQ(sequences[1], MakeSequence(kCount));
+}
+
+TEST_F(IoThreadsTest, MergesAndVerifiesAReply) {
+  const std::vector bytes(2000, std::byte{7});
+  const auto commit = [&](const auto& frame) {
+    std::vector<std::byte> plaintext;
+    EncodeFrame(plaintext, frame);
+    CopyBytes(plaintext, peers[0].link->ReserveDatagram().data());
+    peers[0].link->CommitDatagram({0}, plaintext.size());
+  };
+  commit(ReplyFrame{.size = bytes.size(),
+                    .checksum = ComputeChecksum(bytes),
+                    .payload = Bytes(bytes).first(1300)});
+  commit(DataFrame{.offset = 1300, .payload = Bytes(bytes).subspan(1300)});
+  peers[0].link->Flush(Clock::now());
+  DeliverUntil(2);
+  ASSERT_EQ(replies.size(), 1);
+  EXPECT_TRUE(std::ranges::equal(replies[0]->GetResidentBytes(), bytes));
+}
+
+TEST_F(IoThreadsTest, RemovedHostIsRefused) {
+  config.is_member[1] = false;
+  threads->SetConfig(std::make_shared<ReceiverConfig>(config));
+  peers[0].SendSequence(0, 1);
+  WaitUntil(
+      [](const LinkCounters& counters) { return counters.link_unauthenticated_datagrams > 0; });
+  EXPECT_FALSE(threads->HasUndelivered());
+}
+
+TEST_F(IoThreadsTest, FirstSocketReceivesAgainAfterThePartitions) {
+  ASSERT_TRUE(socket->SetPartitioned(false));
+  peers[0].SendSequence(0, 1);
+  pollfd first{.fd = socket->GetDescriptor(), .events = POLLIN};
+  EXPECT_EQ(poll(&first, 1, 30'000), 1);
 }
 
 }  // namespace

@@ -371,7 +371,7 @@ TEST_F(UdpLinkTest, OpenNamesTheAddressInUse) {
 
 // Alternates between load and silence, so that both directions move to threads and back, and
 // rotates the key under load.
-TEST(IoThreadsTest, HandOffsKeepOrderAndLoseNothing) {
+TEST(BusyLinkTest, HandOffsKeepOrderAndLoseNothing) {
   constexpr uint32_t kWindow = 80;
   TestHost sender(0);
   TestHost receiver(1);

@@ -183,7 +183,7 @@ Shard* Gather::FindUnfinishedShard(uint64_t index, HostId peer) {
   return phase_ == Phase::kRunning ? table_.FindUnfinished(index, peer) : nullptr;
 }
 
-void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
+void Gather::HandleReply(HostId peer, const ReplyFrame& frame, PayloadRef verified_reply) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr || (frame.tree_version && !AcceptVersion(*shard, peer, *frame.tree_version)))
     return;
@@ -196,11 +196,16 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
   }
   if (frame.payload.size() == frame.size) {
     table_.ReleaseReservation(*shard, peer != services_.options.host);
-    if (ComputeChecksum(frame.payload) != frame.checksum) return DiscardCorruptReply(*shard);
+    if (verified_reply) {
+      monitor_.RecordTransfer(*shard, frame.size);
+    } else {
+      if (ComputeChecksum(frame.payload) != frame.checksum) return DiscardCorruptReply(*shard);
+      ReplyArena::Buffer buffer = receivers_.arena.Allocate(frame.size, GetUnannouncedCount());
+      CopyBytes(frame.payload, buffer.bytes.data());
+      verified_reply = std::move(buffer.payload);
+    }
     AddWholeFlow(frame.size);
-    ReplyArena::Buffer buffer = receivers_.arena.Allocate(frame.size, GetUnannouncedCount());
-    CopyBytes(frame.payload, buffer.bytes.data());
-    return AddResult(*shard, peer, frame.checksum, std::move(buffer.payload));
+    return AddResult(*shard, peer, frame.checksum, std::move(verified_reply));
   }
   const uint64_t granted_size = frame.size - frame.ungranted_size;
   table_.ExtendReservation(*shard, ComputeReplyWork(services_, granted_size));
@@ -301,7 +306,7 @@ void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
                               ComputePayloadWork(services_, awaited_size));
   }
   if (receiver.IsReceived()) {
-    monitor_.RecordTransfer(shard);
+    monitor_.RecordTransfer(shard, receiver.GetSize());
     PayloadRef reply = receiver.TakeVerifiedReply();
     // A repeated request runs an evicted call again, and a DataFrame does not name its run.
     const bool may_mix_runs =

@@ -40,7 +40,7 @@ class Gather final : private InboundGroup {
   // Lets the port plan the gather, unless it has ended. Its requests leave after that plan.
   void Activate();
 
-  void HandleReply(HostId peer, const ReplyFrame& frame);
+  void HandleReply(HostId peer, const ReplyFrame& frame, PayloadRef verified_reply);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleProgress(HostId peer, const CallProgressFrame& frame);
   bool NeedsReply(HostId peer, uint64_t shard_index) {

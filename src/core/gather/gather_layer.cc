@@ -70,8 +70,9 @@ void GatherLayer::HandleDisconnect(ClientId client) {
   server_.StopServing(client, std::nullopt);
 }
 
-void GatherLayer::HandleFrame(HostId peer, const ReplyFrame& frame) {
-  if (Gather* gather = lead_.Find(frame.key)) gather->HandleReply(peer, frame);
+void GatherLayer::HandleReply(HostId peer, const ReplyFrame& frame, PayloadRef verified_reply) {
+  if (Gather* gather = lead_.Find(frame.key))
+    gather->HandleReply(peer, frame, std::move(verified_reply));
 }
 
 void GatherLayer::HandleFrame(HostId peer, const CallProgressFrame& frame) {

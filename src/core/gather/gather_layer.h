@@ -36,7 +36,8 @@ class GatherLayer {
   void HandleFrame(HostId peer, const GatherStatusFrame& frame) {
     server_.HandleStatus(peer, frame);
   }
-  void HandleFrame(HostId peer, const ReplyFrame& frame);
+  // See Node::HandleDatagram for `verified_reply`.
+  void HandleReply(HostId peer, const ReplyFrame& frame, PayloadRef verified_reply);
   void HandleFrame(HostId peer, const CallProgressFrame& frame);
   void HandleFrame(HostId peer, const GatherProposalFrame& frame);
   void HandleFrame(HostId peer, const HandlerOverrunFrame& frame);

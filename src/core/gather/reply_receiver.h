@@ -6,8 +6,8 @@
 // datagram overtakes another or the rest is overdue.
 #pragma once
 
+#include "base/reply_arena.h"
 #include "core/gather/message_receiver.h"
-#include "core/gather/reply_arena.h"
 #include "wire/gather_frames.h"
 
 namespace coflow {

@@ -19,7 +19,9 @@ class ShardMonitor {
   // `host` is an outlier, whose times say nothing about the other hosts.
   bool RecordAnnouncement(Shard& shard, HostId host, Duration call_time);
   // Call when a reply of several datagrams has arrived whole.
-  void RecordTransfer(const Shard& shard) { stragglers_.RecordTransfer(shard); }
+  void RecordTransfer(const Shard& shard, uint64_t size) {
+    stragglers_.RecordTransfer(shard, size);
+  }
   // `host` has responded with neither a reply nor an error.
   void HandleProgress(Shard& shard, HostId host, const CallProgressFrame& frame);
   // The shard's host lacks the call.

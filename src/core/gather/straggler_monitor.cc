@@ -43,9 +43,9 @@ bool StragglerMonitor::RecordAnnouncement(const Shard& shard, HostId host) {
   return is_late || model_.selector.IsOutlier(table_.GetServiceKey(), host);
 }
 
-void StragglerMonitor::RecordTransfer(const Shard& shard) {
+void StragglerMonitor::RecordTransfer(const Shard& shard, uint64_t size) {
   transfer_time_ += services_.now - shard.announcement_time;
-  transfer_size_ += shard.receiver->GetSize();
+  transfer_size_ += size;
 }
 
 Time StragglerMonitor::ComputeSlowTransferTime(const Shard& shard) const {

@@ -31,7 +31,7 @@ class StragglerMonitor {
   // `host` is an outlier, or has just behaved like one.
   bool RecordAnnouncement(const Shard& shard, HostId host);
   // Call when a reply of several datagrams has arrived whole.
-  void RecordTransfer(const Shard& shard);
+  void RecordTransfer(const Shard& shard, uint64_t size);
   // A replica other than the shard's host has acknowledged its hedge.
   void RecordHedgeAcknowledgement() { has_reached_other_replica_ = true; }
 

@@ -81,6 +81,12 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
   // The first gap holds what the peer has sent to earlier incarnations of this host.
   if (skipped_count != 0 && std::cmp_not_equal(skipped_count, origin.sequence))
     HandleSequenceGap(origin.peer, skipped_count);
+  // Merged datagrams follow the first, and fill a gap only if they have been overtaken.
+  for (uint32_t index = 1; index < origin.datagram_count; ++index) {
+    const bool is_late = origin.sequence + index < entry.window.GetNextSequence();
+    if (entry.window.Accept(services_.now, origin.sequence + index) && is_late)
+      HandleSequenceGap(origin.peer, -1);
+  }
   entry.last_datagram_time = services_.now;
   if (entry.has_failed_disk) {
     ProbePeer(origin.peer, kDiskNoticeInterval);  // The Pong shows a recovery.
@@ -150,6 +156,8 @@ void Peers::HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plainte
 
 void Peers::HoldDatagram(const DatagramOrigin& origin, Bytes plaintext) {
   ++services_.metrics.stale_datagrams;
+  // A merged datagram takes the memory of all its parts.
+  if (held_datagrams_.size() * origin.datagram_count > kMaxHeldDatagramCount) return;
   while (!held_datagrams_.empty() && (held_datagrams_.front().expiry <= services_.now ||
                                       held_datagrams_.size() >= kMaxHeldDatagramCount)) {
     held_datagrams_.pop_front();

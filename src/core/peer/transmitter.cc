@@ -13,8 +13,7 @@ constexpr Duration kSourcePortIdleTimeout = 20s;
 constexpr uint64_t kMinBurstDatagrams = 4;
 constexpr Duration kMaxBurstTime = 2ms;
 constexpr size_t kMinCoalescingRoom = 64;
-constexpr size_t kDataFixedBytes = 11;    // Type, size, priority and key.
-constexpr size_t kDataTypicalBytes = 15;  // With the flow id and the offset.
+constexpr size_t kDataFixedBytes = 11;  // Type, size, priority and key.
 
 size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 

@@ -13,6 +13,9 @@
 
 namespace coflow {
 
+// Of the header of a DataFrame.
+inline constexpr size_t kDataTypicalBytes = 15;
+
 // A datagram with no more payload passes the smallest path MTU, so its loss says nothing about
 // that.
 inline constexpr size_t kMaxSmallPayloadBytes = 256;

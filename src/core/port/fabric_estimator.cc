@@ -43,17 +43,17 @@ FabricEstimator::FabricEstimator(NodeServices& services, Transmitter& transmitte
                               }),
       demoted_pause_timer_(services.timers, [] {}) {}
 
-void FabricEstimator::NoteDatagram(HostId sender, uint64_t wire_bytes) {
+void FabricEstimator::NoteDatagrams(HostId sender, PortWork work) {
   const Time now = services_.now;
   last_sender_ = sender;
-  received_bytes_ += wire_bytes;
+  received_bytes_ += work.wire_bytes;
   if (now - services_.socket_delay >= backlog_time_) {
     backlog_time_ = now;
     backlog_bytes_ = 0;
   }
-  backlog_bytes_ += wire_bytes;
+  backlog_bytes_ += work.wire_bytes;
   if (backlog_bytes_ > services_.options.socket_buffer_bytes / 2) full_socket_time_ = now;
-  if (loss_limit_.AddDatagram(now, wire_bytes)) EndLossInterval();
+  if (loss_limit_.AddDatagrams(now, work.wire_bytes, work.datagram_count)) EndLossInterval();
 }
 
 double FabricEstimator::GetLinkMbps(PortSide side) const {

@@ -34,7 +34,7 @@ class FabricEstimator {
                   const CpuMeter& cpu);
 
   // Call for every datagram from the network.
-  void NoteDatagram(HostId sender, uint64_t wire_bytes);
+  void NoteDatagrams(HostId sender, PortWork work);
   // Call in each Poll of a port, before it serves its work.
   void SetPortBusy(PortSide side, bool is_busy);
   // Sends a probe of switch queue `queue`, if one is due. Probes are spaced by the port's bytes, so

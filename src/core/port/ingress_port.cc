@@ -88,14 +88,14 @@ Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
   return charge.is_background ? 2 * timeout : timeout;
 }
 
-void IngressPort::NoteDatagram(HostId sender, size_t plaintext_size) {
+void IngressPort::NoteDatagrams(HostId sender, PortWork work) {
   const bool is_behind = services_.socket_delay > kPortTuning.ingress.max_granting_socket_delay;
   grant_resume_time_ =
       is_behind ? services_.now + kPortTuning.ingress.socket_drain_time : Time::min();
   capacity_.NoteSocketDelay();
-  capacity_.NoteDatagrams({plaintext_size + kDatagramOverheadBytes, 1});
-  fabric_.NoteDatagram(sender, plaintext_size + kDatagramOverheadBytes);
-  arrived_work_ += {plaintext_size + kDatagramOverheadBytes, 1};
+  capacity_.NoteDatagrams(work);
+  fabric_.NoteDatagrams(sender, work);
+  arrived_work_ += work;
 }
 
 void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size) {

@@ -58,7 +58,7 @@ class IngressPort {
 
   // Call for every datagram from the network. It counts as unscheduled, and so delays later grants,
   // unless NoteArrival or ReleaseReservation follows.
-  void NoteDatagram(HostId sender, size_t plaintext_size);
+  void NoteDatagrams(HostId sender, PortWork work);
   // Plans if that is due, and serves demands while the pacer and the window have room.
   void Poll();
 

@@ -30,9 +30,9 @@ class LossLimit {
   explicit LossLimit(Time now) : start_time_(now) {}
 
   // Returns true if the caller must now call EndInterval, and then Update.
-  bool AddDatagram(Time now, uint64_t wire_bytes) {
+  bool AddDatagrams(Time now, uint64_t wire_bytes, uint64_t count) {
     current_.delivered.bytes += wire_bytes;
-    ++current_.received_count;
+    current_.received_count += static_cast<double>(count);
     return now >= start_time_ + kPortTuning.fabric.loss_interval;
   }
   void EndInterval(Time now, double lost_count);

@@ -13,8 +13,9 @@ class ReplyArena {
     MutableBytes bytes;  // Those of `payload`, uninitialized.
   };
 
-  // `remaining_count` replies of a similar size, this one included, are still expected.
-  Buffer Allocate(size_t size, size_t remaining_count);
+  // `remaining_count` replies of a similar size, this one included, are still expected. The caller
+  // may also use `headroom` bytes before the buffer.
+  Buffer Allocate(size_t size, size_t remaining_count, size_t headroom = 0);
 
  private:
   // The unit of a block, and so the alignment of a reply.
