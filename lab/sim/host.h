@@ -63,6 +63,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void StopClient();
   void StartClient();
 
+  // Tells the job what a daemon does at the end of a graceful stop, so that it repeats its gathers.
+  void AnnounceRestart() { SendReply({client_id_, kRestartNoticeId}, Done{}); }
   // SIGKILL: unsynced writes stay in the page cache, and the job keeps running.
   void Kill();
   // Kills the daemon and the job, loses unsynced writes, and resets the clock.

@@ -94,9 +94,7 @@ class GatherCommand final : public Command {
       return MakeError(ErrorCode::kInvalidArgument,
                        "--output must be a directory with --json, got -");
     }
-    if (shards_.empty() && shard_id_texts_.empty())
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "--shard-ids or SHARD is required (see --help)");
+    if (auto parsed = ParseShardIdOptions(); !parsed) return tl::unexpected(parsed.error());
     GatherEventQueue events;  // Outlives the client, whose destructor can run a callback.
     const auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
@@ -148,16 +146,24 @@ class GatherCommand final : public Command {
     return shards_.empty() ? options_.shard_ids[index] : index;
   }
 
+  Result<> ParseShardIdOptions() {
+    if (shards_.empty() && shard_id_texts_.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--shard-ids or SHARD is required (see --help)");
+    }
+    for (const std::string& text : shard_id_texts_) {
+      const Result<std::vector<uint64_t>> ids = ParseShardIds("--shard-ids", text);
+      if (!ids) return tl::unexpected(ids.error());
+      if (ids->empty()) return MakeError(ErrorCode::kInvalidArgument, "--shard-ids is empty");
+      options_.shard_ids.insert(options_.shard_ids.end(), ids->begin(), ids->end());
+    }
+    return {};
+  }
+
   Result<> ResolveShards(const HostNames& hosts) {
     for (const std::string& shard : shards_) {
       if (auto added = AppendHosts(hosts, shard, options_.shards.emplace_back()); !added)
         return added;
-    }
-    for (const std::string& text : shard_id_texts_) {
-      const Result<std::vector<uint64_t>> ids = ParseShardIds(text);
-      if (!ids) return tl::unexpected(ids.error());
-      if (ids->empty()) return MakeError(ErrorCode::kInvalidArgument, "--shard-ids is empty");
-      options_.shard_ids.insert(options_.shard_ids.end(), ids->begin(), ids->end());
     }
     return AppendHosts(hosts, preferred_hosts_, options_.preferred_hosts);
   }

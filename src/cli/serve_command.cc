@@ -183,10 +183,11 @@ class ServeCommand final : public Command {
   }
 
   Result<ExitCode> Run(const Output& output) override {
-    const Result<> prepared = ParseShardIds(shard_id_text_).and_then([this](auto ids) {
-      options_.shard_ids = std::move(ids);
-      return updates_path_.empty() ? Result<>() : updates_.Open(updates_path_);
-    });
+    const Result<> prepared =
+        ParseShardIds("--shard-ids", shard_id_text_).and_then([this](auto ids) {
+          options_.shard_ids = std::move(ids);
+          return updates_path_.empty() ? Result<>() : updates_.Open(updates_path_);
+        });
     if (!prepared) return tl::unexpected(prepared.error());
     std::optional<Buffer> fixed_reply;
     if (reply_option_->count() > 0) {

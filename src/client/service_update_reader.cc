@@ -24,7 +24,7 @@ std::optional<Integer> ParseDecimal(absl::string_view text) {
 
 }  // namespace
 
-Result<std::vector<uint64_t>> ParseShardIds(std::string_view text) {
+Result<std::vector<uint64_t>> ParseShardIds(std::string_view name, std::string_view text) {
   std::vector<uint64_t> ids;
   if (text.empty()) return ids;
   for (const absl::string_view item :
@@ -34,12 +34,12 @@ Result<std::vector<uint64_t>> ParseShardIds(std::string_view text) {
     const auto last = dash == item.npos ? first : ParseDecimal<uint64_t>(item.substr(dash + 1));
     if (!first || !last || *last < *first) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "shard ids must be decimal integers or ranges such as 0-3, got {:?}",
+                       "{} must be decimal integers or ranges such as 0-3, got {:?}", name,
                        std::string(item.substr(0, 100)));
     }
     if (*last - *first >= kMaxShardCount - ids.size()) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "there must be at most {} shard ids, got more with {:?}", kMaxShardCount,
+                       "{} must have at most {} ids, got more with {:?}", name, kMaxShardCount,
                        std::string(item));
     }
     for (uint64_t offset = 0; offset <= *last - *first; ++offset) ids.push_back(*first + offset);
@@ -54,7 +54,7 @@ Result<ServiceUpdate> ParseServiceUpdate(std::string_view line) {
     const std::string_view text(word.data(), word.size());
     const std::string_view value = text.substr(text.find('=') + 1);
     if (text.starts_with("shard_ids=")) {
-      Result<std::vector<uint64_t>> ids = ParseShardIds(value);
+      Result<std::vector<uint64_t>> ids = ParseShardIds("shard_ids", value);
       if (!ids) return tl::unexpected(ids.error());
       update.shard_ids = std::move(*ids);
     } else if (text.starts_with("version=")) {

@@ -8,8 +8,9 @@
 
 namespace coflow {
 
-// Parses decimal ids and inclusive ranges, such as "0-3,7". An empty text has no ids.
-Result<std::vector<uint64_t>> ParseShardIds(std::string_view text);
+// Parses decimal ids and inclusive ranges, such as "0-3,7". An empty text has no ids. `name` is for
+// errors.
+Result<std::vector<uint64_t>> ParseShardIds(std::string_view name, std::string_view text);
 // Parses any of "shard_ids=0-3,7 version=v2 weight=5", separated by spaces.
 Result<ServiceUpdate> ParseServiceUpdate(std::string_view line);
 

@@ -311,7 +311,7 @@ std::optional<Error> Node::GetDrainError() const {
   return impl_->stored ? impl_->stored->GetDrainError() : std::nullopt;
 }
 
-void Node::RefuseNewCalls() { impl_->gathers.SetDraining(true); }
+void Node::RefuseNewCalls() { impl_->gathers.RefuseNewCalls(); }
 
 bool Node::HasUnfinishedCalls() { return impl_->gathers.HasUnfinishedCalls(); }
 

@@ -114,7 +114,7 @@ Result<> RunBridge(BridgeOptions options) {
   if (!signals.IsOpen()) return ipc::MakeSystemError(errno, "signalfd");
 
   ServiceUpdateReader updates;
-  Result<> prepared = ParseShardIds(options.shard_id_text).and_then([&](auto ids) {
+  Result<> prepared = ParseShardIds("--shard-ids", options.shard_id_text).and_then([&](auto ids) {
     options.shard.serve.shard_ids = std::move(ids);
     return options.updates_path.empty() ? Result<>() : updates.Open(options.updates_path);
   });

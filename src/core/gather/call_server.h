@@ -26,6 +26,9 @@ class CallServer {
     is_draining_ = is_draining;
     service_table_.SetPublishing(!is_draining);
   }
+  // For a stop, which is usually a restart. The shards stay published, because another replica may
+  // stop next, before every lead has learned that this one has returned.
+  void RefuseNewCalls() { is_draining_ = true; }
   void HandleDeferral(ClientId client, uint64_t call_id);
   void HandleAnswer(ClientId client, AnswerRequest answer);
 

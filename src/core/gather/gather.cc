@@ -30,7 +30,7 @@ SelectionTerms MakeSelectionTerms(const GatherRequest& request, uint32_t caller_
                                        request.service, request.served_version.value_or("")),
           .queue_time = Scale(request.timeout, history.GetQueueTime().GetTimeoutShare()),
           .has_spare_time = 4 * response_time < request.timeout,
-          .prefers_own_zone = request.preferences.empty() || overload < 0.5 ||
+          .prefers_own_zone = !request.IsById() || overload < 0.5 ||
                               2 * overload - 1 < std::generate_canonical<double, 32>(random)};
 }
 
@@ -270,6 +270,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
   shard.handler_time = frame.handler_time_us * 1us;
   shard.announcement_time = services_.now;
   const Duration handler_time = GetCallTime(frame);
+  table_.RecordRoundTrip(shard, peer, services_.now - shard.delivery_time - handler_time);
   shard.lateness = std::max(services_.now - shard.GetDueTime(handler_time), Duration::zero());
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
   cost_.AddReply(shard.index, shard.handler_time);

@@ -26,6 +26,7 @@ class GatherLayer {
   void SetClientSlow(ClientId client, bool is_slow) { lead_.SetClientSlow(client, is_slow); }
   // A draining host refuses new calls. It still leads gathers.
   void SetDraining(bool is_draining) { server_.SetDraining(is_draining); }
+  void RefuseNewCalls() { server_.RefuseNewCalls(); }
   [[nodiscard]] bool HasUnfinishedCalls() { return server_.HasUnfinishedCalls(); }
   [[nodiscard]] Time GetEarliestGatherStartTime() const { return lead_.GetEarliestStartTime(); }
   [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const {

@@ -182,8 +182,10 @@ Duration ReplicaSelector::GetRelayPenalty(HostId host, const HostFilter& targets
            (*delay == kNoAnswer ? 2 * kRelayLossLifetime : std::min(*delay, kRelayLossLifetime));
   }
   const auto found = relay_losses_.find(host);
-  if (found == relay_losses_.end() || (found->second.targets & targets).none()) return {};
-  return std::max(found->second.expiry - services_.now, Duration::zero());
+  // A relay in another zone would add two crossings to the requests that stay in this one.
+  const Duration zone_penalty(zone_distances_.IsInOtherZone(host) ? 1 : 0);
+  if (found == relay_losses_.end() || (found->second.targets & targets).none()) return zone_penalty;
+  return std::max(found->second.expiry - services_.now, zone_penalty);
 }
 
 void ReplicaSelector::RecordRelayLoss(HostId relay, HostId target) {

@@ -10,6 +10,7 @@
 
 #include "base/gather_requests.h"
 #include "core/gather/host_prober.h"
+#include "core/gather/zone_distances.h"
 
 namespace coflow {
 
@@ -73,6 +74,7 @@ class ReplicaSelector {
   [[nodiscard]] bool NeedsDirectFrames(HostId host) const {
     return peers_.HasRecentlyRestarted(host);
   }
+  ZoneDistances& GetZoneDistances() { return zone_distances_; }
 
  private:
   struct Standing {
@@ -99,6 +101,7 @@ class ReplicaSelector {
   Peers& peers_;
   OutlierTable& outliers_;
   HostProber& prober_;
+  ZoneDistances zone_distances_{services_};
   absl::flat_hash_map<HostId, RelayLosses> relay_losses_;
   // Indexed by a hash of the service and the gather's first shard.
   std::array<std::optional<uint32_t>, 256> next_turns_;

@@ -19,7 +19,8 @@ Duration ChooseAckDelay(const LatencyEstimator& handler_time, Duration timeout);
 struct ResponseTimeouts {
   [[nodiscard]] Time GetDueTime(const Shard& shard) const {
     const Duration call_time = shard.OwesAcknowledgement() ? std::min(handler, ack) : handler;
-    return std::max(shard.delivery_time + call_time, shard.wait_time) + network;
+    return std::max(shard.delivery_time + call_time, shard.wait_time) + network +
+           shard.zone_round_trip;
   }
 
   Duration handler;

@@ -160,12 +160,23 @@ bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {
   const std::optional<HostId> host = AddReplica(shard, excluded);
   if (!host) return false;
   shard.host = *host;
+  if (!preferences_.empty()) UpdateZoneRoundTrip(shard, std::nullopt);
   shard.needs_body = true;
   shard.last_progress = CallProgress::kUnknown;
   shard.EndSilence();
   shard.expected_end_time = {};
   if (shard.state == ShardState::kHeld) shard.first_host = *host;
   return true;
+}
+
+void ShardTable::UpdateZoneRoundTrip(Shard& shard, std::optional<Duration> sample) {
+  ZoneDistances& distances = selector_.GetZoneDistances();
+  shard.zone_round_trip = {};
+  if (!distances.IsInOtherZone(shard.host)) return;
+  // The reply to a later request may be that of an earlier run.
+  if (sample > Duration::zero() && shard.request_count == 1)
+    distances.AddSample(shard.host, *sample);
+  shard.zone_round_trip = distances.GetRoundTrip(shard.host);
 }
 
 void ShardTable::AddNewReplicas(const Shard& shard, ShardResolver& resolver,

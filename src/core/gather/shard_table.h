@@ -61,7 +61,7 @@ struct Shard {
   // When the response of `host` is due if the call takes `call_time` there. It includes the waits
   // that the lead's plans chose, and retries do not move it. Requires a state after kUngranted.
   [[nodiscard]] Time GetDueTime(Duration call_time) const {
-    return std::max(delivery_time + call_time, grant_time);
+    return std::max(delivery_time + call_time, grant_time) + zone_round_trip;
   }
 
   uint16_t index = 0;
@@ -98,6 +98,7 @@ struct Shard {
   Time start_time;                // When `host` was sent the body.
   Time delivery_time;             // The same, plus the time that the upload of the body takes.
   Time grant_time;                // When the port planned to receive the first grant's bytes.
+  Duration zone_round_trip{};     // To `host`; see ZoneDistances.
   Duration lateness{};            // Of the announcement, after GetDueTime.
   Duration socket_delay{};        // The part of `lateness` that passed in the lead's socket.
   Time progress_time;             // Of the last new bytes or CallProgressFrame.
@@ -136,6 +137,10 @@ class ShardTable {
   std::optional<HostId> AddReplica(Shard& shard, ReplicaSet excluded);
   // The same, but that replica also becomes the shard's `host`.
   bool SwitchReplica(Shard& shard, ReplicaSet excluded);
+  // `host` has announced its reply `round_trip` after the request, not counting the call's time.
+  void RecordRoundTrip(Shard& shard, HostId host, Duration round_trip) {
+    if (!preferences_.empty() && host == shard.host) UpdateZoneRoundTrip(shard, round_trip);
+  }
   // Call when a replica has failed the shard, which may have moved since the gather started.
   void AddNewReplicas(const Shard& shard, ShardResolver& resolver, const GatherRequest& request);
   // `host` has said that it has the call.
@@ -203,6 +208,8 @@ class ShardTable {
   }
 
  private:
+  void UpdateZoneRoundTrip(Shard& shard, std::optional<Duration> sample);
+
   SelectionTerms terms_;
   std::vector<ReplicaList> replicas_;
   const std::vector<ReplicaPreference> preferences_;  // Empty, or one for each shard.

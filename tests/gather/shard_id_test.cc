@@ -1,0 +1,223 @@
+// How a lead finds the replicas and the version of a gather by shard id.
+#include "gather/shard_id_fixture.h"
+
+namespace coflow {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::Le;
+
+TEST_F(ShardIdTest, RelaysCarryTheIdsOfManyShardsOnTheSmallestPath) {
+  StartCluster({.host_count = 9, .fabric = {.link_mbps = 10'000, .mtu = 576}});
+  std::vector<uint64_t> ids = ListIds(UINT64_MAX - 800, UINT64_MAX);
+  const std::string version(kMaxVersionBytes, 'v');
+  for (HostId host = 1; host < 9; ++host) {
+    const auto first = ids.begin() + ptrdiff_t{100} * (host - 1);
+    Register(host, {.shard_ids = {first, first + 100}, .version = version});
+  }
+  EXPECT_EQ(GatherShards(ids), version);
+  GatherRequest request = MakeRequest({ids[0], ids[150], ids[799]});
+  request.requests = {MakeTestPayload(0, 200'000)};
+  ExpectReplies(Launch(request), request.shard_ids);
+  EXPECT_GT(cluster->SumMetrics().requests_relayed, 0);
+}
+
+TEST_F(ShardIdTest, AShardThatNobodyServesIsAbsentAtOnce) {
+  StartCluster({.host_count = 2});
+  Register(1, {.shard_ids = {40}, .version = "v1"});
+  const Observation& seen = RunGather(MakeRequest({40, 41}));
+  EXPECT_EQ(GetText(seen.results.at(0)), "40@v1");
+  EXPECT_THAT(GetText(seen.results.at(1)),
+              HasSubstr("no host serves shard 41 of service \"search\""));
+  EXPECT_EQ(seen.updates.back().miss_reason, MissReason::kShardFailed);
+  EXPECT_THAT(seen.updates.back().absent_shards, ElementsAre(1));
+  EXPECT_LT(seen.update_delays.back(), 5ms);
+  EXPECT_EQ(RunGather(MakeRequest({40}, "v2")).error, ErrorCode::kNotFound);
+  EXPECT_EQ(RunGather(MakeRequest({40}, "")).error, ErrorCode::kNotFound);
+}
+
+TEST_F(ShardIdTest, VersionsThatCoverEveryShardShareTheGathersByWeight) {
+  StartCluster({.host_count = 5});
+  Register(1, {.shard_ids = {0, 1}, .version = "v1", .weight = 95});
+  Register(2, {.shard_ids = {0, 1}, .version = "v1", .weight = 95});
+  Process& canary = Register(3, {.shard_ids = {0}, .version = "v2", .weight = 5});
+  const auto count_canary_gathers = [&] {
+    int count = 0;
+    for (int round = 0; round < 1000; ++round) count += GatherShards({0, 1}) == "v2";
+    return count;
+  };
+  EXPECT_EQ(count_canary_gathers(), 0);
+  ASSERT_TRUE(Update(canary, {.shard_ids = ListIds(0, 2)}));
+  EXPECT_THAT(count_canary_gathers(), AllOf(Ge(30), Le(70)));
+  ASSERT_TRUE(Update(canary, {.weight = 0}));
+  EXPECT_EQ(count_canary_gathers(), 0);
+  EXPECT_EQ(GatherShards({0, 1}, "v2"), "v2");
+}
+
+TEST_F(ShardIdTest, AVersionWhoseOnlyReplicaIsSilentIsNotChosenUntilItReturns) {
+  StartCluster({.host_count = 3});
+  Register(1, {.shard_ids = {0}, .version = "v1"});
+  Register(2, {.shard_ids = {0}, .version = "v2"});
+  cluster->GetHost(2).Pause();
+  GatherRequest request = MakeRequest({0}, "v2");
+  request.timeout = 500ms;
+  RunGather(request);
+  for (int round = 0; round < 20; ++round) EXPECT_EQ(GatherShards({0}), "v1");
+  cluster->GetHost(2).Resume();
+  cluster->RunFor(1s);
+  std::set<std::string> versions;
+  for (int round = 0; round < 40; ++round) versions.insert(GatherShards({0}));
+  EXPECT_THAT(versions, ElementsAre("v1", "v2"));
+}
+
+TEST_F(ShardIdTest, QueuedCallsFollowTheirShardToAnotherHost) {
+  StartCluster({.host_count = 3});
+  Process& old_process = Register(1, {.concurrency = 1, .shard_ids = {0}});
+  old_process.handler_time = 3s;
+  GatherRequest request = MakeRequest({0});
+  request.timeout = 30s;
+  const std::array gathers{&Launch(request), &Launch(request), &Launch(request)};
+  cluster->RunFor(1ms);
+  Register(2, {.shard_ids = {0}});
+  ASSERT_TRUE(Update(old_process, {.shard_ids = std::vector<uint64_t>()}));
+  for (Observation* seen : gathers) ExpectReplies(*seen, {0});
+  EXPECT_EQ(old_process.call_count, 1);
+}
+
+TEST_F(ShardIdTest, AnOutdatedDirectoryCostsAFailover) {
+  StartCluster({.host_count = 3});
+  Process& changed = Register(1, {.shard_ids = {0}, .version = "v1"});
+  Register(2, {.shard_ids = {0}, .version = "v1"});
+  cluster->GetHost(1).Submit(ServiceUpdateRequest{changed.request_id, {.version = "v2"}});
+  const std::array gathers{&Launch(MakeRequest({0})), &Launch(MakeRequest({0}))};
+  for (Observation* seen : gathers) EXPECT_EQ(ExpectReplies(*seen, {0}), "v1");
+  EXPECT_EQ(GetLeadMetrics().requests_failed_over, 1);
+}
+
+TEST_F(ShardIdTest, AGatherThatIsRepeatedAfterARestartKeepsItsVersion) {
+  StartCluster({.host_count = 3});
+  Register(1, {.shard_ids = {0}, .version = "v1"});
+  Process& slow = Register(2, {.shard_ids = {1}, .version = "v1"});
+  slow.handler_time = 5s;
+  GatherRequest request = MakeRequest({0, 1});
+  request.timeout = 30s;
+  Observation& seen = Launch(request);
+  cluster->RunFor(10ms);
+  Register(1, {.shard_ids = {0, 1}, .version = "v2", .weight = UINT32_MAX});
+  cluster->GetHost(0).AnnounceRestart();
+  cluster->GetHost(0).Kill();
+  ASSERT_TRUE(cluster->GetHost(0).Start());
+  EXPECT_EQ(ExpectReplies(seen, {0, 1}), "v1");
+}
+
+TEST_F(ShardIdTest, PreferredHostsGetTheCallsUntilTheyFail) {
+  StartCluster({.host_count = 13}, /*zone_count=*/3);
+  for (HostId host = 1; host < 13; ++host) Register(host, {.shard_ids = {0}});
+  GatherRequest request = MakeRequest({0});
+  request.preferred_hosts = {11};
+  for (int round = 0; round < 20; ++round) EXPECT_EQ(RunGather(request).results.at(0).host, 11);
+  cluster->GetHost(11).Kill();
+  for (int round = 0; round < 20; ++round) {
+    Observation& seen = Launch(request);
+    ExpectReplies(seen, {0});
+    EXPECT_EQ(seen.results.at(0).host % 3, 0);
+  }
+}
+
+// Hosts 0 to 2 lead, one in each zone. Each other host serves one shard.
+class ZoneTest : public ShardIdTest, public testing::WithParamInterface<int> {
+ protected:
+  struct Tally {
+    int failed_count = 0;
+    int reply_count = 0;
+    int zone_reply_count = 0;
+  };
+  static constexpr size_t kShardCount = 16;
+
+  // The parameter is the number of a shard's replicas in each zone.
+  void SetUp() override {
+    const size_t host_count = 3 + 3 * kShardCount * GetParam();
+    StartCluster({.host_count = host_count,
+                  .fabric = {.link_mbps = 10'000, .zone_count = 3, .zone_rtt = 10ms}},
+                 /*zone_count=*/3);
+    for (HostId host = 3; host < host_count; ++host)
+      Register(host, {.concurrency = 1, .shard_ids = {host / 3 % kShardCount}}).handler_time = 1ms;
+    cluster->RunFor(5s);
+  }
+  // Each gather starts on one of `leads`. The tally is that of the ones in `zone`.
+  Tally RunLoad(Duration duration, Duration interval, const std::vector<HostId>& leads = {0},
+                int zone = 0) {
+    std::vector<Observation*> gathers;
+    Sampler sampler(1);
+    for (const Time end = cluster->GetTime() + duration; cluster->GetTime() < end;) {
+      const HostId lead = leads[sampler.DrawIndex(leads.size())];
+      Observation& seen = Launch(MakeRequest(ListIds(0, kShardCount)), lead);
+      if (lead % 3 == zone) gathers.push_back(&seen);
+      cluster->RunFor(
+          Duration(std::llround(-std::log(1 - sampler.DrawUniform()) * interval.count())));
+    }
+    Tally tally;
+    for (Observation* seen : gathers) {
+      tally.failed_count += Finish(*seen).updates.back().status != Status::kComplete;
+      for (const auto& [index, result] : seen->results) {
+        ++tally.reply_count;
+        tally.zone_reply_count += result.host % 3 == zone;
+      }
+    }
+    RecordProperty("tally", fmt::format("{} of {} gathers failed; {} of {} replies in the zone",
+                                        tally.failed_count, gathers.size(), tally.zone_reply_count,
+                                        tally.reply_count));
+    return tally;
+  }
+  void SetZoneRunning(bool is_running) {
+    for (HostId host = 3; host < cluster->GetOptions().host_count; host += 3) {
+      if (is_running) {
+        ASSERT_TRUE(cluster->GetHost(host).Start());
+      } else {
+        cluster->GetHost(host).Kill();
+      }
+    }
+  }
+};
+
+TEST_P(ZoneTest, RepliesStayInTheZoneWhileItHasCapacity) {
+  const Tally tally = RunLoad(2s, 2ms / GetParam());
+  EXPECT_EQ(tally.failed_count, 0);
+  EXPECT_GE(tally.zone_reply_count, 0.95 * tally.reply_count);
+}
+
+TEST_P(ZoneTest, OtherZonesTakeTheLoadThatExceedsIt) {
+  RunLoad(500ms, 500us / GetParam());
+  EXPECT_EQ(RunLoad(500ms, 500us / GetParam()).failed_count, 0);
+}
+
+TEST_P(ZoneTest, TheLossOfTheZonesReplicasFailsNoLaterGather) {
+  RunLoad(500ms, 5ms);
+  SetZoneRunning(false);
+  RunLoad(1s, 5ms);
+  EXPECT_EQ(RunLoad(4s, 5ms).failed_count, 0);
+  SetZoneRunning(true);
+  RunLoad(5s, 5ms);
+  const Tally tally = RunLoad(1s, 5ms);
+  EXPECT_GE(tally.zone_reply_count, 0.95 * tally.reply_count);
+}
+
+TEST_P(ZoneTest, AZoneThatLacksAShardDoesNotDriveOtherZonesFromTheirReplicas) {
+  for (HostId host = 3; host < cluster->GetOptions().host_count; host += 3) {
+    if (host / 3 % kShardCount < 3) cluster->GetHost(host).Kill();
+  }
+  const std::vector<HostId> leads{0, 12, 15, 18, 21, 24, 1, 13, 2};
+  RunLoad(1s, 3ms, leads);
+  EXPECT_EQ(RunLoad(2s, 3ms, leads).failed_count, 0);
+  const Tally tally = RunLoad(2s, 3ms, leads, /*zone=*/1);
+  EXPECT_EQ(tally.failed_count, 0);
+  EXPECT_GE(tally.zone_reply_count, 0.99 * tally.reply_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicasInEachZone, ZoneTest, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace coflow
