@@ -17,6 +17,7 @@
 #include "sim/scripted_gather_job.h"
 #include "sim/scripted_job.h"
 #include "sim/seed_runner.h"
+#include "sim/shard_run.h"
 #include "sim/trace_job.h"
 #include "wire/key.h"
 
@@ -398,6 +399,7 @@ SeedReport RunScenario(Scenario scenario, std::ostream* log) {
 SeedReport RunSeed(uint64_t seed, FaultMix fault_mix, std::ostream* log) {
   if (fault_mix == FaultMix::kDurability) return RunDurabilitySeed(seed, log);
   if (fault_mix == FaultMix::kFailureDomains) return RunFailureDomainSeed(seed, log);
+  if (fault_mix == FaultMix::kShards) return RunShardSeed(seed, log);
   return RunScenario(GenerateScenario(seed, fault_mix), log);
 }
 

@@ -81,9 +81,10 @@ enum class FaultMix : uint8_t {
   // The standard faults on hosts with labels. Each disk fault strikes a whole rack, and some
   // partitions cut off a zone. No flow may be lost.
   kRackLoss,
-  // These two have no Scenario; see durability_run.h and failure_domain_run.h.
+  // These three have no Scenario; see durability_run.h, failure_domain_run.h and shard_run.h.
   kDurability,
   kFailureDomains,
+  kShards,
 };
 
 // A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,
