@@ -176,6 +176,32 @@ def deployment(request: pytest.FixtureRequest) -> Any:
         assert bridge.wait(TIMEOUT) == 0
 
 
+def test_gather_by_id_finds_the_servers_of_one_version(deployment: Deployment) -> None:
+    def describe_call(request: bytes, context: Any) -> bytes:
+        metadata = dict(context.invocation_metadata())
+        return f"{metadata['coflow-shard-id']}@{metadata['coflow-version']}".encode()
+
+    def wait_for_replies(expected: list[bytes], version: str, **options: Any) -> None:
+        def has_expected_replies() -> bool:
+            results, update = deployment.gather([{"id": 4}, {"id": 5}], **options)
+            return ([result.reply for result in results], update.version) == (expected, version)
+
+        wait_until(has_expected_replies)
+
+    updates = deployment.directory / "updates"
+    os.mkfifo(updates)
+    for host, flags in ((1, ["--shard-ids=4-5"]), (2, ["--shard-ids=4", f"--updates={updates}"])):
+        deployment.backends[host].handler = describe_call
+        flags += ["--service=search", f"--backend={deployment.backends[host].target}"]
+        deployment.start_bridge(host, *flags, "--concurrency=2", f"--service-version=v{host}")
+    wait_for_replies([b"4@v1", b"5@v1"], "v1", preferred_hosts=[2])
+    updates.write_text("shard_ids=4,5 version=v3 weight=4000000000\n")
+    wait_for_replies([b"4@v3", b"5@v3"], "v3")
+    assert deployment.gather([{"id": 5}], version="v1")[0][0].reply == b"5@v1"
+    with pytest.raises(grpc.RpcError, match="no host serves version .*v9"):
+        deployment.gather([{"id": 5}], version="v9")
+
+
 def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Deployment) -> None:
     calls = {}
 
