@@ -1,5 +1,6 @@
 // What the three programs of the search share. The root sends a query to the aggregators, and each
-// aggregator sends it to its shards. A request is the query's text, and a reply is a HitList.
+// aggregator sends it to its shards. Both are addressed by id, so no program knows a host. A
+// request is the query's text, and a reply is a HitList.
 #pragma once
 
 #include <coflow/client.h>
@@ -54,28 +55,24 @@ T Unwrap(coflow::Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
-// Each argument is one shard: the host ids of its replicas, separated by commas.
-inline std::vector<std::vector<coflow::HostId>> ParseShards(std::span<char*> arguments) {
-  std::vector<std::vector<coflow::HostId>> shards;
+inline std::vector<uint64_t> ParseIds(std::span<char*> arguments) {
+  std::vector<uint64_t> ids;
   for (const std::string argument : arguments) {
-    std::istringstream ids(argument);
-    shards.emplace_back();
-    do {
-      ids >> shards.back().emplace_back();
-      if (!ids) throw std::runtime_error("expected host ids such as 1,2, got " + argument);
-    } while (ids.get() == ',');
+    if (argument.empty() || argument.find_first_not_of("0123456789") != std::string::npos)
+      throw std::runtime_error("expected a decimal id, got " + argument);
+    ids.push_back(std::stoull(argument));
   }
-  return shards;
+  return ids;
 }
 
 // Returns at SIGINT or SIGTERM, once the running requests have been answered.
 inline void ServeUntilStopped(coflow::Client& client, const std::string& service,
-                              coflow::ServiceHandler handler) {
+                              coflow::ServiceHandler handler, coflow::ServeOptions options) {
   sigset_t signals;
   sigemptyset(&signals);
   for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // The client's own threads block every signal.
-  Unwrap(client.Serve(service, std::move(handler)));
+  Unwrap(client.Serve(service, std::move(handler), std::move(options)));
   std::cout << "serving " << service << " on host " << client.GetHostId() << std::endl;
   int signal_number = 0;
   sigwait(&signals, &signal_number);

@@ -1,6 +1,6 @@
 // A shard. Each line of its corpus is a document, whose score is its count of query terms.
 //
-// Usage: search_shard CORPUS_FILE      (uses $COFLOW_SOCKET)
+// Usage: search_shard SHARD_ID CORPUS_FILE [VERSION]      (uses $COFLOW_SOCKET)
 #include <fstream>
 #include <iterator>
 
@@ -28,16 +28,20 @@ search::HitList FindHits(const std::vector<std::string>& documents, std::string_
 }  // namespace
 
 int main(int argc, char** argv) try {
-  if (argc != 2) return search::ReportError("usage: search_shard CORPUS_FILE");
-  std::ifstream corpus(argv[1]);
-  if (!corpus) return search::ReportError(std::string("cannot open ") + argv[1]);
+  if (argc != 3 && argc != 4)
+    return search::ReportError("usage: search_shard SHARD_ID CORPUS_FILE [VERSION]");
+  std::ifstream corpus(argv[2]);
+  if (!corpus) return search::ReportError(std::string("cannot open ") + argv[2]);
   std::vector<std::string> documents;
   for (std::string line; std::getline(corpus, line);) documents.push_back(line);
 
   const auto client = search::Unwrap(coflow::Client::Connect());
-  search::ServeUntilStopped(*client, search::kShardService, [&](const coflow::Request& request) {
-    request.Reply(FindHits(documents, request.GetPayload()).Serialize());
-  });
+  search::ServeUntilStopped(
+      *client, search::kShardService,
+      [&](const coflow::Request& request) {
+        request.Reply(FindHits(documents, request.GetPayload()).Serialize());
+      },
+      {.shard_ids = search::ParseIds({argv + 1, 1}), .version = argc == 4 ? argv[3] : ""});
 } catch (const std::exception& exception) {
   return search::ReportError(exception.what());
 }

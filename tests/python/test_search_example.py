@@ -5,6 +5,7 @@ import signal
 import subprocess
 
 import pytest
+from conftest import wait_until
 
 # The corpus of each host's shard.
 CORPORA = [
@@ -31,12 +32,15 @@ def start_server(cluster, build_directory, start_process):
 def shards(start_server, tmp_path):
     for host_id, documents in enumerate(CORPORA):
         (tmp_path / str(host_id)).write_text("\n".join(documents))
-    return [start_server(index, "shard", tmp_path / str(index)) for index in range(len(CORPORA))]
+    return [
+        start_server(index, "shard", str(index), tmp_path / str(index))
+        for index in range(len(CORPORA))
+    ]
 
 
 @pytest.fixture
 def aggregators(start_server):
-    return [start_server(1, "aggregator", "0"), start_server(2, "aggregator", "1", "2")]
+    return [start_server(1, "aggregator", "1", "0"), start_server(2, "aggregator", "2", "1", "2")]
 
 
 @pytest.fixture
@@ -73,3 +77,18 @@ def test_names_an_aggregator_that_is_paused(run_query, aggregators):
         "1 shards searched",
         "2\tred fox",
     ]
+
+
+def test_a_query_searches_one_version(run_query, start_server, shards, tmp_path):
+    (tmp_path / "new").write_text("red car")
+    for shard_id in range(3):
+        start_server(0, "shard", str(shard_id), tmp_path / "new", "v2")
+    shards[0].terminate()
+    shards[0].wait()
+
+    def uses_new_version():
+        lines = run_query(60_000, "red")
+        assert not any("car" in line for line in lines) or lines[0] == "version v2"
+        return lines == ["version v2", "3 shards searched", *["1\tred car"] * 3]
+
+    wait_until(uses_new_version)
