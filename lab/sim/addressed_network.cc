@@ -144,6 +144,11 @@ void Machine::SetPeerAddress(HostId peer, std::string_view address) {
   configured = index;
 }
 
+void Machine::SendDatagram(HostId peer, Bytes plaintext) {
+  CopyBytes(plaintext, ReserveDatagram().data());
+  CommitDatagram({.peer = peer}, plaintext.size());
+}
+
 MutableBytes Machine::ReserveDatagram() { return network_.reserved_; }
 
 void Machine::CommitDatagram(const DatagramHeader& header, size_t size) {

@@ -32,6 +32,8 @@ class Machine final : private Environment {
   void Kill();
   void Stop();
   void SetPaused(bool is_paused);
+  // As if its node had sent `plaintext`.
+  void SendDatagram(HostId peer, Bytes plaintext);
 
   std::shared_ptr<const Replies> Submit(ClientRequest request, uint32_t uid = 0);
   // Replaces the job's registration, which it renews at each start. A call's reply is the text

@@ -8,6 +8,8 @@ coflowd - transport daemon for deadline coflows
 
 *coflowd* *--cluster* _file_ *--host* _name_ [_options_]
 
+*coflowd* *--join* _host_:_port_ [_options_]
+
 # DESCRIPTION
 
 Each host of a cluster runs one *coflowd*. Jobs reach it through a Unix socket.
@@ -27,6 +29,18 @@ remedy: *coflow init* or *coflow recover*. See _operations.md_ in the manual.
 
 *--data-directory* _directory_, *--socket* _path_
 	Override the cluster file's *data_directory* and *socket_path*.
+
+*--join* _host_:_port_
+	Join through this running node, without a cluster file, to run only gathers.
+	Separate several with commas. See _directory.md_ in the manual.
+
+*--key-file* _file_, *--rack* _label_, *--zone* _label_, *--link-mbps* _rate_
+	With *--join*: the key, by default _/etc/coflow/cluster.key_, and this
+	host's labels and link rate.
+
+*--bind-address* _ip_[:_port_], *--address* _host_:_port_, *--metrics-address* _host_:_port_
+	With *--join*: the address to bind, the one to publish, and that of the
+	metrics.
 
 *--log-level* *info*|*warning*|*error*
 	The least severe level that is logged.

@@ -10,7 +10,8 @@ namespace coflow {
 namespace {
 
 constexpr Duration kJoinTimeout = std::chrono::seconds(3);
-constexpr size_t kMaxAskedSeedCount = 8;
+constexpr size_t kMaxAskedSeedCount = 512;
+constexpr size_t kMaxReportedSeedCount = 4;
 constexpr const char* kDefaultKeyFile = "/etc/coflow/cluster.key";
 
 std::string GetMachineName() {
@@ -98,6 +99,11 @@ Result<> CheckSeedResult(const JoinOptions& options, const std::filesystem::path
   std::vector<std::string> addresses;
   for (const SocketAddress& address : result.asked_addresses)
     addresses.push_back(FormatAddress(address));
+  if (addresses.size() > kMaxReportedSeedCount) {
+    addresses[kMaxReportedSeedCount] =
+        fmt::format("{} more", addresses.size() - kMaxReportedSeedCount);
+    addresses.resize(kMaxReportedSeedCount + 1);
+  }
   return MakeError(ErrorCode::kUnavailable,
                    "the seed {:?} has not responded at {} within {} s; a node of release 0.7.0 or "
                    "later must run there. To start a new cluster, bind the seed's address, not {}",

@@ -355,7 +355,7 @@ NodeMetrics Node::GetMetrics() const {
   impl_->gathers.FillGauges(metrics);
   if (impl_->stored) impl_->stored->AddGauges(metrics);
   metrics.unreachable_peers = impl_->peers.CountUnreachablePeers();
-  metrics.directory_hosts = impl_->services.published_hosts.size();
+  metrics.directory_hosts = impl_->services.published_hosts.ListIds().size();
   metrics.rtt_ns = impl_->rtt.GetSmoothed().count();
   return metrics;
 }

@@ -8,11 +8,10 @@ bool SharePublishedLabel(const NodeServices& services, HostId host, HostId other
                          uint32_t PublishedHost::*label_hash) {
   const Membership& membership = *services.options.membership;
   if (membership.Contains(host) && membership.Contains(other_host)) return false;
-  const auto& hosts = services.published_hosts;
-  const auto first = hosts.find(host);
-  const auto second = hosts.find(other_host);
-  return first != hosts.end() && second != hosts.end() && first->second.*label_hash != 0 &&
-         first->second.*label_hash == second->second.*label_hash;
+  const PublishedHost* first = services.published_hosts.Find(host);
+  const PublishedHost* second = services.published_hosts.Find(other_host);
+  return first != nullptr && second != nullptr && first->*label_hash != 0 &&
+         first->*label_hash == second->*label_hash;
 }
 
 }  // namespace
@@ -31,8 +30,8 @@ double NodeServices::GetLinkMbps(HostId host) const {
   const Membership& membership = *options.membership;
   if (membership.Contains(host)) return membership.link_mbps[host];
   if (host == options.host && options.joiner_link_mbps) return *options.joiner_link_mbps;
-  const auto found = published_hosts.find(host);
-  return found != published_hosts.end() ? found->second.link_mbps : kRemovedHostMbps;
+  const PublishedHost* published = published_hosts.Find(host);
+  return published != nullptr ? published->link_mbps : kRemovedHostMbps;
 }
 
 bool NodeServices::ShareRack(HostId host, HostId other_host) const {
@@ -55,11 +54,10 @@ std::optional<HostId> NodeServices::ChooseRandomPeer() {
     const auto peer = static_cast<HostId>((draw % id_count + offset) % id_count);
     if (peer != options.host && membership.Contains(peer)) return peer;
   }
-  if (published_hosts.size() < 2) return std::nullopt;
-  auto found = published_hosts.lower_bound(static_cast<HostId>(draw | kFirstJoinerId));
-  while (found == published_hosts.end() || found->first == options.host)
-    found = found == published_hosts.end() ? published_hosts.begin() : std::next(found);
-  return found->first;
+  const std::span<const HostId> ids = published_hosts.ListIds();
+  if (ids.size() < 2) return std::nullopt;
+  const HostId peer = ids[draw % (ids.size() - 1)];
+  return peer != options.host ? peer : ids.back();
 }
 
 Duration NodeServices::AddJitter(Duration duration) {

@@ -2,14 +2,13 @@
 // and the outputs. It holds no protocol state; a layer gets that from the layer that owns it.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <random>
 
 #include "base/options.h"
 #include "core/counters.h"
 #include "core/environment.h"
 #include "core/memory_budget.h"
+#include "core/published_hosts.h"
 #include "core/timer.h"
 
 namespace coflow {
@@ -26,13 +25,6 @@ constexpr Duration Scale(std::chrono::duration<Rep, Period> duration, double fac
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
-// What the layers need from a host's record in the directory.
-struct PublishedHost {
-  float link_mbps = 0;
-  uint32_t rack_hash = 0;  // 0 without a label, as is the next.
-  uint32_t zone_hash = 0;
-};
-
 struct NodeServices {
   NodeServices(NodeOptions node_options, Environment& node_environment, Time start_time);
 
@@ -44,7 +36,7 @@ struct NodeServices {
   }
   // These cover joiners too. Stored coflows use only the membership.
   [[nodiscard]] size_t GetHostCount() const {
-    return std::max(options.membership->link_mbps.size(), published_hosts.size());
+    return std::max(options.membership->link_mbps.size(), published_hosts.ListIds().size());
   }
   // True for a host and itself.
   [[nodiscard]] bool ShareRack(HostId host, HostId other_host) const;
@@ -80,7 +72,7 @@ struct NodeServices {
   NodeMetrics metrics;
   MemoryBudget memory{.quota_bytes = options.memory_quota_bytes};
   std::mt19937_64 random;
-  absl::btree_map<HostId, PublishedHost> published_hosts;  // Only the directory changes it.
+  PublishedHosts published_hosts;  // Only the directory changes it.
 };
 
 }  // namespace coflow

@@ -13,6 +13,8 @@
 namespace coflow {
 namespace {
 
+// Each round of requests also goes to as many further addresses as all rounds before it.
+constexpr size_t kFirstRoundAddressCount = 8;
 constexpr Duration kFirstSeedRetryDelay = std::chrono::milliseconds(50);
 // Seeds that start together do not answer each other, so they must not wait long.
 constexpr Duration kOwnSeedTimeout = std::chrono::milliseconds(300);
@@ -60,7 +62,7 @@ class SeedExchange {
     Time send_time = start_time;
     for (Duration delay = kFirstSeedRetryDelay; !IsAnswered();) {
       const Time now = Clock::now();
-      const Time deadline = start_time + (result_.own_address ? kOwnSeedTimeout : query_.timeout);
+      const Time deadline = std::min(start_time + query_.timeout, own_seed_deadline_);
       if (now >= send_time && now < deadline) {
         SendRequests();
         send_time = now + std::exchange(delay, delay * 3 / 2);
@@ -83,7 +85,8 @@ class SeedExchange {
 
   // A send error is as a loss: another address, or a later attempt, may work.
   void SendRequests() {
-    for (size_t index = 0; index < seeds_.size(); ++index) {
+    asked_count_ = std::min(std::max(kFirstRoundAddressCount, 2 * asked_count_), seeds_.size());
+    for (size_t index = 0; index < asked_count_; ++index) {
       if (seeds_[index].is_done) continue;
       JoinRequest request = query_.request;
       request.nonce = query_.boot_id + index;
@@ -121,6 +124,7 @@ class SeedExchange {
       if (SeedAddress* seed = request ? FindPendingSeed(request->nonce) : nullptr) {
         seed->is_done = true;
         result_.own_address = seed->text;
+        own_seed_deadline_ = Clock::now() + kOwnSeedTimeout;
       }
     } else if (auto response = DecodeJoinMessage<JoinResponse>(envelope->plaintext)) {
       if (SeedAddress* seed = FindPendingSeed(response->nonce)) {
@@ -133,6 +137,8 @@ class SeedExchange {
 
   const SeedQuery& query_;
   std::vector<SeedAddress> seeds_;
+  size_t asked_count_ = 0;
+  Time own_seed_deadline_ = kNever;
   int descriptor_;
   EnvelopeSealer sealer_;
   EnvelopeOpener opener_{kUnknownHost};

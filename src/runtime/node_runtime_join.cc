@@ -45,7 +45,13 @@ Result<> NodeRuntime::JoinThroughSeed() {
   host_ = *config_.GetEffectiveHost(config_.joiner->id);
   if (!options_.is_embedded && options_.socket_path.empty())
     options_.socket_path = host_.socket_path;
-  if (!joined->seeds.empty()) last_seed_ = joined->seeds.front();
+  if (!joined->seeds.empty()) {
+    last_seed_ = joined->seeds.front();
+  } else if (!options_.is_embedded) {
+    LogEvent(spdlog::level::info, "new_cluster",
+             fmt::format("no other seed of {:?} responds, so this host starts a cluster",
+                         options_.join->seeds));
+  }
   seed_monitor_.emplace(std::move(joined->query), joined->is_seed,
                         [this](const SeedResponse& seed) {
                           tasks_.Post([this, seed] {

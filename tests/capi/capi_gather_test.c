@@ -226,6 +226,21 @@ static void test_embedded_node_of_a_one_host_cluster(void) {
   EXPECT(unlink(key_path) == 0 && unlink(cluster_path) == 0);
 }
 
+static void test_joiner_starts_a_cluster(void) {
+  char key_path[] = "capi-key-XXXXXX";
+  char seed[32];
+  dprintf(mkstemp(key_path), "coflow-keys 1\n0 %064x active\n", 1);
+  snprintf(seed, sizeof seed, "127.0.0.1:%d", find_free_port());
+  const coflow_join_options options = {.seeds = seed, .key_file = key_path, .address = seed};
+  coflow_client* client;
+  uint16_t host_id;
+  EXPECT_OK(coflow_join_cluster(&options, &client));
+  EXPECT_OK(coflow_get_host_id(client, &host_id));
+  EXPECT(host_id >= 32768);
+  coflow_close_client(client);
+  EXPECT(unlink(key_path) == 0);
+}
+
 static void reply_with_shard(void* context, coflow_request* request) {
   (void)context;
   uint64_t shard_id;
@@ -307,6 +322,7 @@ int main(int argc, char** argv) {
   test_gather_by_shard_id(clients[0]);
   test_error_id_finds_the_message_on_any_thread();
   test_embedded_node_of_a_one_host_cluster();
+  test_joiner_starts_a_cluster();
 
   for (int host = 0; host < 3; ++host) coflow_close_client(clients[host]);
   return 0;

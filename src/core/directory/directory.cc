@@ -228,7 +228,7 @@ DirectoryPage Directory::ListHosts(HostId cursor) const {
     constexpr size_t kHostCostBytes = 256;
     if (byte_count >= kDirectoryPageBytes) return false;
     byte_count += kHostCostBytes + stored.bytes.size();
-    if (services_.published_hosts.contains(host))
+    if (services_.published_hosts.Contains(host))
       page.hosts.push_back({host, !stored.IsLive(), *DecodeHostRecord(stored.bytes)});
     return true;
   });

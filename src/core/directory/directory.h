@@ -41,7 +41,7 @@ class Directory {
 
   // Whether `host` is this host, is in the cluster file, or has joined.
   [[nodiscard]] bool ContainsHost(HostId host) const {
-    return services_.options.membership->Contains(host) || services_.published_hosts.contains(host);
+    return services_.options.membership->Contains(host) || services_.published_hosts.Contains(host);
   }
   // False if either host has no zone.
   [[nodiscard]] bool IsInOwnZone(HostId host) const {

@@ -49,15 +49,16 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
 
 void HostTable::ListRecord(HostId host, Bytes old_bytes, const HostRecord* record) {
   ++change_count_;
-  const bool was_listed = services_.published_hosts.erase(host) > 0;
-  const HostRecord old_record = was_listed ? *DecodeHostRecord(old_bytes) : HostRecord();
+  PublishedHosts& hosts = services_.published_hosts;
+  const HostRecord old_record = hosts.Contains(host) ? *DecodeHostRecord(old_bytes) : HostRecord();
   // A host that is missing from an outdated cluster file cannot be called.
-  if (record == nullptr || !services_.MayBePeer(host))
+  if (record == nullptr || !services_.MayBePeer(host)) {
+    hosts.Erase(host);
     return index_.ReplaceRegistrations(services_.now, host, old_record.registrations, {});
+  }
   index_.ReplaceRegistrations(services_.now, host, old_record.registrations, record->registrations);
-  services_.published_hosts[host] = {static_cast<float>(record->link_kbps) / 1000,
-                                     HashLabel(record->labels.rack),
-                                     HashLabel(record->labels.zone)};
+  hosts.Set(host, {static_cast<float>(record->link_kbps) / 1000, HashLabel(record->labels.rack),
+                   HashLabel(record->labels.zone)});
   if (host == services_.options.host) return;
   if (!services_.options.membership->Contains(host))
     services_.environment.SetPeerAddress(host, record->address);
@@ -75,7 +76,7 @@ void HostTable::SetOnRings(HostId host, bool is_on_rings) {
 
 void HostTable::HandleMembership() {
   store_.VisitRecords(~BucketSet{0}, 0, [&](HostId host, const StoredRecord& stored) {
-    if (stored.is_listed && services_.MayBePeer(host) != services_.published_hosts.contains(host)) {
+    if (stored.is_listed && services_.MayBePeer(host) != services_.published_hosts.Contains(host)) {
       const std::optional<HostRecord> record = DecodeHostRecord(stored.bytes);
       ListRecord(host, stored.bytes, &*record);
     }

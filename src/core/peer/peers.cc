@@ -217,7 +217,7 @@ size_t Peers::CountUnreachablePeers() const {
   constexpr Duration kMinSilence = 1s;
   return std::ranges::count_if(peers_, [&](const auto& item) {
     const auto& [peer, entry] = item;
-    if (!services_.options.membership->Contains(peer) && !services_.published_hosts.contains(peer))
+    if (!services_.options.membership->Contains(peer) && !services_.published_hosts.Contains(peer))
       return false;
     return IsUnreachable(peer) ||
            (entry.unanswered_ping_count == kPingsBeforeAddressRefresh &&
@@ -253,7 +253,7 @@ void Peers::AnnounceShutdown() {
   const Membership& membership = *services_.options.membership;
   std::vector<HostId> hosts(membership.link_mbps.size());
   std::iota(hosts.begin(), hosts.end(), 0);
-  for (const auto& [host, published] : services_.published_hosts) {
+  for (const HostId host : services_.published_hosts.ListIds()) {
     if (!membership.Contains(host)) hosts.push_back(host);
   }
   for (size_t index = 0; index < kShutdownFrameCount * hosts.size(); ++index) {
