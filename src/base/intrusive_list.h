@@ -1,6 +1,8 @@
 // A doubly linked list whose links are members of its elements, so that it allocates nothing.
 #pragma once
 
+#include "base/prefetch.h"
+
 namespace coflow {
 
 // The position of a `T` in one IntrusiveList. It leaves the list when it is destroyed.
@@ -32,6 +34,12 @@ class IntrusiveList {
  public:
   // Null if the list is empty.
   [[nodiscard]] T* GetFront() const { return head_.next_->element_; }
+
+  // Prefetches the links of the first and the last element.
+  void PrefetchEnds() const {
+    PrefetchObject(*head_.next_);
+    PrefetchObject(*head_.previous_);
+  }
 
   // Removes `element` from the list that has it, if any.
   void MoveToBack(T& element) {

@@ -520,6 +520,13 @@ void DaemonConnection::HandleTimeout() {
   DeliverReplies();
 }
 
+void DaemonConnection::ListHotState(CacheLineList& list) {
+  list.AddObjects(*this);
+  list.AddHandles(dispatcher_, scheduled_callbacks_);
+  session_.ListHotState(list);
+  if (local_node_) local_node_->ListHotState(list);
+}
+
 void DaemonConnection::HandleSocketEvents(uint32_t epoll_events) {
   if ((epoll_events & EPOLLOUT) != 0) WriteBacklog();
   if (epoll_events != EPOLLOUT) ReceiveReplies(/*is_channel_event=*/false);

@@ -116,6 +116,7 @@ class DaemonConnection final : public EventHandler,
   void AdvanceChannelSetup();
   void AttachChannel(std::shared_ptr<ipc::SharedChannel> channel);
   void HandleTimeout() override;
+  void ListHotState(CacheLineList& list) override;
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void AcceptSubmissions();
   void WriteBacklog();

@@ -27,10 +27,14 @@ struct Delivery {
 
 // For a request with several replies. Each delivery copies the handler, and the copies must share
 // its state.
+struct SharedReplyHandler {
+  void operator()(NodeReply reply) const { (*handler)(std::move(reply)); }
+
+  std::shared_ptr<ReplyHandler> handler;
+};
+
 inline ReplyHandler ShareHandler(ReplyHandler handler) {
-  return [shared = std::make_shared<ReplyHandler>(std::move(handler))](NodeReply reply) {
-    (*shared)(std::move(reply));
-  };
+  return SharedReplyHandler{std::make_shared<ReplyHandler>(std::move(handler))};
 }
 
 inline Error MakeUnreachableError(ErrorCode code, Duration reconnect_timeout) {

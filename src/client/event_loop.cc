@@ -50,7 +50,7 @@ Result<std::shared_ptr<EventDispatcher>> EventDispatcher::Create() {
 void EventDispatcher::Run(bool is_spare) {
   for (bool has_loop = !is_spare; has_loop || handoff_.Acquire();) {
     current_dispatcher = this;
-    const bool has_tasks = !tasks_.IsEmpty() || !blocking_tasks_.empty();
+    const bool has_tasks = !tasks_.IsEmpty() || !blocking_tasks_.IsEmpty();
     if (is_stopping_ && !has_tasks) {
       is_stopped_ = true;
       DiscardTasks();
@@ -61,14 +61,16 @@ void EventDispatcher::Run(bool is_spare) {
       task();
       RunTimers();
     });
-    has_loop = blocking_tasks_.empty() || RunBlockingTask();
+    has_loop = blocking_tasks_.IsEmpty() || RunBlockingTask();
   }
 }
 
 void EventDispatcher::HandleEvents(bool should_wait) {
   std::array<epoll_event, 128> events;
+  if (should_wait) working_set_.UpdateIfDue([this](CacheLineList& list) { ListHotState(list); });
   const int event_count =
       epoll_wait(epoll_.Get(), events.data(), events.size(), should_wait ? -1 : 0);
+  if (should_wait) working_set_.Prefetch();
   size_t node_event_count = 0;
   for (int index = 0; index < event_count; ++index) {
     const epoll_event event = events[index];
@@ -88,11 +90,23 @@ void EventDispatcher::HandleEvents(bool should_wait) {
   }
 }
 
+void EventDispatcher::ListHotState(CacheLineList& list) const {
+  // Loops with many clients do not wake for most of them.
+  constexpr size_t kMaxHotHandlerCount = 4;
+  list.AddMembers(process_, armed_time_);
+  list.AddObjects(*process_, current_dispatcher, released_dispatcher, release_token);
+  list.AddHandles(handlers_, node_event_receiver_, last_blocking_task_);
+  list.AddVectors(blocking_tasks_.GetStorage());
+  if (handlers_.size() > kMaxHotHandlerCount) return;
+  for (const auto& [socket, handler] : handlers_) handler->ListHotState(list);
+  if (const auto task = last_blocking_task_.lock()) task->ListHotState(list);
+}
+
 bool EventDispatcher::RunBlockingTask() {
-  std::shared_ptr<BlockingTask> task = std::move(blocking_tasks_.front());
-  blocking_tasks_.pop_front();
+  std::shared_ptr<BlockingTask> task = blocking_tasks_.Pop();
+  last_blocking_task_ = task;
   // A spare thread sees only events, so the work that remains needs one.
-  if (!tasks_.IsEmpty() || !blocking_tasks_.empty() || is_stopping_) {
+  if (!tasks_.IsEmpty() || !blocking_tasks_.IsEmpty() || is_stopping_) {
     ipc::SignalEvent(wake_event_.Get());
   }
   released_dispatcher = std::exchange(current_dispatcher, nullptr);
@@ -126,7 +140,7 @@ void EventDispatcher::Dispatch(std::function<void()> task) {
 }
 
 void EventDispatcher::StartBlockingTask(std::shared_ptr<BlockingTask> task) {
-  blocking_tasks_.push_back(std::move(task));
+  blocking_tasks_.Push(std::move(task));
 }
 
 void EventDispatcher::SetTimer(EventHandler* handler, Time old_time, Time time) {

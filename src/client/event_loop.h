@@ -11,9 +11,11 @@
 #include <functional>
 #include <thread>
 
+#include "base/fifo.h"
 #include "base/payload.h"
 #include "base/process_local.h"
 #include "base/units.h"
+#include "base/working_set.h"
 #include "client/inbox.h"
 #include "client/loop_handoff.h"
 #include "client/standby_notifier.h"
@@ -27,6 +29,7 @@ class EventHandler {
   virtual ~EventHandler() = default;
   virtual void HandleSocketEvents(uint32_t epoll_events) = 0;
   virtual void HandleTimeout() = 0;
+  virtual void ListHotState(CacheLineList& /*list*/) {}
 };
 
 // Work that may block. While it runs, its thread is not the loop's thread.
@@ -34,6 +37,7 @@ class BlockingTask {
  public:
   virtual ~BlockingTask() = default;
   virtual void Run() = 0;
+  virtual void ListHotState(CacheLineList& list) = 0;
 };
 
 // Only Stop, Post, Dispatch, IsCurrentThread, GetEpollDescriptor and GetNotifier may be called from
@@ -85,6 +89,7 @@ class EventDispatcher {
   // Returns whether this thread still has the loop.
   bool RunBlockingTask();
   void DiscardTasks();
+  void ListHotState(CacheLineList& list) const;
   void RunTimers();
   void ArmTimer(Time time);
 
@@ -95,14 +100,16 @@ class EventDispatcher {
   MemoryPayload scratch_{256 << 10};
   absl::flat_hash_map<int, std::shared_ptr<EventHandler>> handlers_;
   Inbox<std::function<void()>> tasks_;
-  std::deque<std::shared_ptr<BlockingTask>> blocking_tasks_;
+  Fifo<std::shared_ptr<BlockingTask>> blocking_tasks_;
+  std::weak_ptr<BlockingTask> last_blocking_task_;
   EventReceiver node_event_receiver_;
   LoopHandoff handoff_;
   bool is_stopping_ = false;
   std::atomic<bool> is_stopped_ = false;
-  StandbyNotifier notifier_;
   Time armed_time_ = kNever;
+  WorkingSet working_set_;
   absl::btree_set<std::pair<Time, EventHandler*>> timers_;
+  StandbyNotifier notifier_;
 };
 
 inline Error MakeForkError() {

@@ -11,6 +11,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "base/working_set.h"
 #include "client/delivery.h"
 #include "client/gather_view.h"
 
@@ -47,6 +48,12 @@ class GatherSession {
     return found == services_.end() ? nullptr : &found->second.handler;
   }
   [[nodiscard]] bool HasServices() const { return !services_.empty(); }
+  void ListHotState(CacheLineList& list) const {
+    if (services_.empty()) return;
+    list.AddHandles(services_, services_.begin()->second.handler);
+    if (const auto* shared = services_.begin()->second.handler.target<SharedReplyHandler>())
+      list.AddHandles(shared->handler, *shared->handler);
+  }
   [[nodiscard]] bool IsNodeRestarting() const { return is_node_restarting_; }
   [[nodiscard]] size_t GetRequestCount() const { return gathers_.size() + services_.size(); }
 

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <utility>
 
+#include "base/working_set.h"
+
 namespace coflow {
 
 // A queue from any threads to one consumer. It is lock-free, so a thread that is descheduled in
@@ -26,6 +28,11 @@ class Inbox {
   }
 
   [[nodiscard]] bool IsEmpty() const { return newest_.load() == nullptr; }
+
+  void ListHotState(CacheLineList& list) const {
+    list.AddObjects(*this);
+    if (const Node* node = spare_) list.AddRange(node, sizeof(Node));
+  }
 
   // Calls `consume` with each value that was pushed before this call, oldest first.
   template <typename Consume>

@@ -5,6 +5,7 @@
 // cross a socket pair, so that they behave exactly as they do with coflowd.
 #pragma once
 
+#include "base/working_set.h"
 #include "coflow/client.h"
 #include "ipc/messages.h"
 
@@ -27,6 +28,7 @@ class LocalNode {
   virtual void Flush() = 0;
   // The same, but on the loop's thread, unless a Flush comes first.
   virtual void ScheduleFlush() = 0;
+  virtual void ListHotState(CacheLineList& list) = 0;
   virtual std::vector<HostInfo> ListHosts() = 0;
   // Finishes the node's gathers and calls, for which it waits until `drain_deadline`. Then makes
   // its state durable and closes its sockets and files.

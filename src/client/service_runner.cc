@@ -122,8 +122,8 @@ void ServiceRunner::EnqueueCall(ServiceCall call) {
   if (IsStopped()) return;
   const auto [position, is_new] = unanswered_calls_.try_emplace(call.call_id);
   if (!is_new) return;
-  queue_.push_back(std::make_shared<Request::State>(shared_from_this(), std::move(call)));
-  position->second = queue_.back().get();
+  position->second =
+      queue_.Push(std::make_shared<Request::State>(shared_from_this(), std::move(call))).get();
   WakeWorker();
 }
 
@@ -147,8 +147,7 @@ void ServiceRunner::CancelCalls(uint64_t call_id) {
     const auto queued = std::ranges::find(queue_, &request, &std::shared_ptr<Request::State>::get);
     if (queued == queue_.end()) return;
     request.start_time = Clock::now();
-    dequeued_calls.push_back(std::move(*queued));
-    queue_.erase(queued);
+    dequeued_calls.push_back(queue_.Take(queued));
   };
   std::unique_lock lock(mutex_);
   if (call_id == kAllCalls) {
@@ -203,7 +202,7 @@ void ServiceRunner::CancelExpiredCalls(Time expiry_time) {
 size_t ServiceRunner::CountStartableCalls() {
   const std::lock_guard lock(mutex_);
   if (!CanStartCall()) return 0;
-  return std::min<size_t>(queue_.size(),
+  return std::min<size_t>(queue_.GetSize(),
                           concurrency_ == 0 ? SIZE_MAX : concurrency_ - started_count_);
 }
 
@@ -211,8 +210,7 @@ std::optional<Request> ServiceRunner::TakeRequest() {
   while (true) {
     std::unique_lock lock(mutex_);
     if (!CanStartCall()) return std::nullopt;
-    std::shared_ptr<Request::State> request = std::move(queue_.front());
-    queue_.pop_front();
+    std::shared_ptr<Request::State> request = queue_.Pop();
     request->holds_worker = true;
     ++started_count_;
     lock.unlock();
@@ -232,6 +230,14 @@ void ServiceRunner::FinishHandler(uint64_t call_id) {
   if (call == unanswered_calls_.end() || std::exchange(call->second->is_deferred, true)) return;
   lock.unlock();
   connection_->Continue(0, DeferRequest{call_id});
+}
+
+void ServiceRunner::ListHotState(CacheLineList& list) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  list.AddObjects(*this);
+  if (!lock) return;
+  list.AddHandles(connection_, handler_, unanswered_calls_);
+  list.AddVectors(queue_.GetStorage());
 }
 
 void ServiceRunner::Run() {
@@ -272,7 +278,7 @@ void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result, bool
   if (call.holds_worker) --started_count_;
   if (concurrency_ != 0) WakeWorker();
   ++sending_count_;
-  has_batch_ = (has_batch_ || queue_.size() >= kMinBatchQueueSize) && CanStartCall() &&
+  has_batch_ = (has_batch_ || queue_.GetSize() >= kMinBatchQueueSize) && CanStartCall() &&
                EventDispatcher::IsInBlockingTask();
   const bool has_batch = has_batch_;
   lock.unlock();

@@ -91,6 +91,7 @@ class ServiceRunner final : public BlockingTask,
   void CancelExpiredCalls(Time expiry_time);
   // Runs the handler until no call can start.
   void Run() override;
+  void ListHotState(CacheLineList& list) override;
   void RunHandler(Request request);
   void SendAnswer(const Request::State& call, Result<PayloadRef> result, bool is_declined,
                   bool has_batch) const;
@@ -99,7 +100,8 @@ class ServiceRunner final : public BlockingTask,
 
   // These need the mutex.
   [[nodiscard]] bool CanStartCall() const {
-    return !queue_.empty() && (concurrency_ == 0 || started_count_ < concurrency_) && !IsStopped();
+    return !queue_.IsEmpty() && (concurrency_ == 0 || started_count_ < concurrency_) &&
+           !IsStopped();
   }
   // Finds a thread for the next call, if that can start.
   void WakeWorker();
@@ -127,7 +129,7 @@ class ServiceRunner final : public BlockingTask,
   bool has_batch_ = false;        // So many calls have waited that their answers leave together.
   uint32_t runner_count_ = 0;     // Calls of Run that are scheduled or running.
   uint32_t started_count_ = 0;    // Unanswered calls that have left `queue_` for a worker.
-  std::deque<std::shared_ptr<Request::State>> queue_;
+  Fifo<std::shared_ptr<Request::State>> queue_;
   absl::flat_hash_map<uint64_t, Request::State*> unanswered_calls_;
   absl::btree_set<std::pair<Time, uint64_t>> cancel_deadlines_;  // Of calls with cancel callbacks.
   absl::btree_set<Time> expiry_times_;                           // Of the timers that are set.

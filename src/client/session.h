@@ -93,6 +93,7 @@ class ClientSession {
   [[nodiscard]] const ReplyHandler* FindServiceHandler(uint64_t request_id) const {
     return gathers_.FindServiceHandler(request_id);
   }
+  void ListHotState(CacheLineList& list) const { gathers_.ListHotState(list); }
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
   [[nodiscard]] bool HasServices() const { return gathers_.HasServices(); }
   [[nodiscard]] bool IsNodeRestarting() const { return gathers_.IsNodeRestarting(); }

@@ -41,6 +41,8 @@ class Environment {
   // Sends the first `size` reserved bytes. Consecutive data datagrams of a flow have equal sizes,
   // except the last, so that they can share one segmentation offload call.
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
+  // A datagram for `peer` will probably follow, so the driver can prefetch its state.
+  virtual void PrefetchPeer(HostId /*peer*/) const {}
   // Whether the driver still holds datagrams of `queue` back. The kernel's queues do not count.
   [[nodiscard]] virtual bool HasQueuedDatagrams(uint8_t /*queue*/) const { return false; }
   // The datagram being handled answered a challenge: its source address is the peer's address.

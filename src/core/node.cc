@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
-#include "base/prefetch.h"
 #include "core/directory/directory.h"
 #include "core/gather/gather_layer.h"
 #include "core/retention/stored_coflows.h"
@@ -186,6 +185,7 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
     ++services.metrics.malformed_datagrams;
     return;
   }
+  impl_->peers.PrefetchPeer(origin.peer);
   if (!services.MayBePeer(origin.peer)) {
     ++services.metrics.stale_datagrams;
     return;
@@ -239,7 +239,15 @@ Time Node::PollAfterMessages(Time now) {
 
 void Node::NoteBusyTime(Duration time) { impl_->ports.NoteBusyTime(time); }
 
-void Node::PrefetchState() const { PrefetchObject(*impl_); }
+void Node::ListHotState(CacheLineList& list) const {
+  const Impl& impl = *impl_;
+  list.AddObjects(impl.has_stored_input, impl.rtt, impl.stored);
+  impl.services.ListHotState(list);
+  impl.transmitter.ListHotState(list);
+  impl.peers.ListHotState(list);
+  impl.ports.ListHotState(list);
+  impl.gathers.ListHotState(list);
+}
 
 void Node::NoteSocketDelay(Time now, Duration delay) {
   impl_->services.now = now;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "base/options.h"
+#include "base/working_set.h"
 #include "core/counters.h"
 #include "core/directory/directory_page.h"
 #include "core/environment.h"
@@ -48,8 +49,8 @@ class Node {
   // Call after each iteration of the event loop, with the time that it took, including any wait for
   // a core. The ports then plan with the rate that the CPU sustains.
   void NoteBusyTime(Duration time);
-  // Starts to load the state that most inputs need into the CPU's cache.
-  void PrefetchState() const;
+  // Lists the state that a call needs; see base/working_set.h.
+  void ListHotState(CacheLineList& list) const;
   // Call before HandleDatagram, with the time for which the datagram waited in the socket.
   void NoteSocketDelay(Time now, Duration delay);
 

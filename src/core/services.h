@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/options.h"
+#include "base/working_set.h"
 #include "core/counters.h"
 #include "core/environment.h"
 #include "core/memory_budget.h"
@@ -59,6 +60,13 @@ struct NodeServices {
   [[nodiscard]] Time GetReadTime() const { return std::min(now, last_arrival_time); }
   // A uniformly random duration from half of `duration` to all of it.
   Duration AddJitter(Duration duration);
+  void ListHotState(CacheLineList& list) const {
+    list.AddMembers(options, memory);
+    const std::vector<double>& rates = options.membership->link_mbps;
+    list.AddObjects(rates);
+    if (options.host < rates.size()) list.AddObjects(rates[options.host]);
+    list.AddHandles(timers);
+  }
 
   NodeOptions options;
   Environment& environment;

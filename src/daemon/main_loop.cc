@@ -62,6 +62,7 @@ Result<> RunMainLoop(RuntimeOptions options, Duration drain_timeout) {
 
   std::array<epoll_event, 64> event_buffer{};
   bool is_stopping = false;
+  WorkingSet working_set;
   for (std::span<const epoll_event> events;;) {
     runtime.RunIteration(events);
     if (runtime.IsDrained()) break;
@@ -71,7 +72,9 @@ Result<> RunMainLoop(RuntimeOptions options, Duration drain_timeout) {
       NotifyServiceManager("STOPPING=1");
       runtime.StartStopping(Clock::now() + drain_timeout);
     }
+    working_set.UpdateIfDue([&](CacheLineList& list) { runtime.ListHotState(list); });
     const int event_count = epoll_wait(epoll.Get(), event_buffer.data(), event_buffer.size(), -1);
+    working_set.Prefetch();
     if (event_count < 0 && errno != EINTR) return ipc::MakeSystemError(errno, "epoll_wait");
     events = std::span(event_buffer).first(std::max(event_count, 0));
   }

@@ -35,6 +35,12 @@ class DatagramReceiver {
   void FlushReplies(Link::Handler handler) { merger_.Flush(handler); }
   [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
   void AddCounters(LinkCounters& counters) const;
+  void ListHotState(CacheLineList& list) const {
+    list.AddMembers(descriptor_, headers_[1]);
+    list.AddObjects(storage_[0], wall_clock_offset_);
+    list.AddMembers(has_pending_config_, merger_);
+    list.AddRange(buffers_.get(), 512);  // A request.
+  }
 
  private:
   struct MessageStorage {

@@ -44,6 +44,10 @@ class SendBatch {
   [[nodiscard]] std::span<const Run> GetRuns() const { return runs_; }
   [[nodiscard]] size_t GetByteCount() const { return used_bytes_; }
   [[nodiscard]] size_t GetDatagramCount() const { return datagram_count_; }
+  void ListHotState(CacheLineList& list) const {
+    list.AddVectors(runs_);
+    list.AddRange(bytes_.get(), 1);
+  }
   MutableBytes GetBytes(const Run& run) { return {bytes_.get() + run.offset, run.total_bytes}; }
 
  private:
@@ -69,6 +73,12 @@ class DatagramSender {
     return uses_segmentation_ ? batch.GetRuns().size() : batch.GetDatagramCount();
   }
   void AddCounters(LinkCounters& counters) const;
+  void ListHotState(CacheLineList& list) const {
+    list.AddObjects(*this);
+    list.AddVectors(messages_);
+    sealer_.ListHotState(list);
+  }
+  void PrefetchPeer(HostId peer) const { sealer_.PrefetchCounter(peer); }
 
  private:
   struct Message {

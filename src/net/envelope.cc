@@ -140,7 +140,7 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
   if (!is_cached) {
     const ClusterKey* cluster_key = keyring_.FindKey(key_id);
     if (cluster_key == nullptr) return std::nullopt;
-    if (!candidate_key_) candidate_key_ = std::make_unique<GcmKey>();
+    if (!candidate_key_) candidate_key_.emplace();
     DeriveKey(*cluster_key, origin, epoch, *candidate_key_);
     ++derivation_count_;
   }

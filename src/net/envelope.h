@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/prefetch.h"
 #include "base/units.h"
 #include "net/gcm.h"
 #include "net/keyring.h"
@@ -35,6 +36,10 @@ class EnvelopeSealer {
   // `datagram` is kEnvelopeHeaderBytes of space, the plaintext, and kGcmTagBytes of space. Returns
   // false, and leaves it unchanged, once the counters are exhausted.
   [[nodiscard]] bool Seal(HostId destination, MutableBytes datagram);
+  void ListHotState(CacheLineList& list) const { key_.ListHotState(list); }
+  void PrefetchCounter(HostId destination) const {
+    if (destination < counters_.size()) PrefetchObject(counters_[destination]);
+  }
 
  private:
   HostId host_;
@@ -87,7 +92,7 @@ class EnvelopeOpener {
 
  private:
   struct Peer {
-    std::unique_ptr<GcmKey> key;
+    std::optional<GcmKey> key;
     BootId boot_id = 0;
     uint32_t epoch = 0;
     uint8_t key_id = 0;
@@ -99,7 +104,7 @@ class EnvelopeOpener {
   std::vector<Peer> peers_;
   absl::flat_hash_map<HostId, Peer> joiners_;
   HostId first_joiner_id_ = kUnknownHost;
-  std::unique_ptr<GcmKey> candidate_key_;
+  std::optional<GcmKey> candidate_key_;
   uint64_t derivation_count_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/payload.h"
+#include "base/working_set.h"
 
 namespace coflow {
 
@@ -21,8 +22,8 @@ Result<> CheckGcmSupport();
 class GcmKey {
  public:
   GcmKey();
-  GcmKey(const GcmKey&) = delete;
-  GcmKey& operator=(const GcmKey&) = delete;
+  GcmKey(GcmKey&& other) noexcept;
+  GcmKey& operator=(GcmKey&& other) noexcept;
   ~GcmKey();
 
   void SetSecret(const GcmSecret& secret);
@@ -30,6 +31,7 @@ class GcmKey {
   void Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag);
   // `output` is the start of `data`, or does not overlap it. After a failure it is unspecified.
   [[nodiscard]] bool Decrypt(const GcmNonce& nonce, Bytes data, std::byte* output, GcmTag tag);
+  void ListHotState(CacheLineList& list) const;
 
  private:
   struct State;

@@ -51,10 +51,17 @@ struct GcmKey::State {
 };
 
 GcmKey::GcmKey() : state_(std::make_unique<State>()) {}
+GcmKey::GcmKey(GcmKey&& other) noexcept = default;
+GcmKey& GcmKey::operator=(GcmKey&& other) noexcept = default;
 GcmKey::~GcmKey() = default;
 
 void GcmKey::SetSecret(const GcmSecret& secret) {
   GetRoutines().expand_key(secret.data(), &state_->key);
+}
+
+void GcmKey::ListHotState(CacheLineList& list) const {
+  list.AddObjects(*state_);
+  list.AddObjects(GetRoutines());
 }
 
 void GcmKey::Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {

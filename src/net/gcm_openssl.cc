@@ -37,11 +37,18 @@ Result<> CheckGcmSupport() {
 }
 
 struct GcmKey::State {
+  State() = default;
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { EVP_CIPHER_CTX_free(context); }
+
   EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
 };
 
 GcmKey::GcmKey() : state_(std::make_unique<State>()) {}
-GcmKey::~GcmKey() { EVP_CIPHER_CTX_free(state_->context); }
+GcmKey::GcmKey(GcmKey&& other) noexcept = default;
+GcmKey& GcmKey::operator=(GcmKey&& other) noexcept = default;
+GcmKey::~GcmKey() = default;
 
 // Key setup and encryption fail only without memory. Continuing would send plaintext.
 void GcmKey::SetSecret(const GcmSecret& secret) {
@@ -49,6 +56,8 @@ void GcmKey::SetSecret(const GcmSecret& secret) {
     std::abort();
   }
 }
+
+void GcmKey::ListHotState(CacheLineList& list) const { list.AddHandles(state_->context); }
 
 void GcmKey::Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {
   if (!Transform(state_->context, /*is_encrypting=*/true, nonce, data, data.data(), tag))

@@ -23,6 +23,8 @@
 
 namespace coflow {
 
+class CacheLineList;
+
 inline constexpr uint32_t kMinMtu = 576;
 inline constexpr uint32_t kMaxMtu = 65535;
 
@@ -126,8 +128,10 @@ class Link {
   // changes them later, as work moves between threads. Call once, before Receive.
   virtual Result<> Attach(int epoll_descriptor, uint64_t token) = 0;
 
-  // Starts to load the link's state into the CPU's cache.
-  virtual void PrefetchState() const {}
+  // See base/working_set.h.
+  virtual void ListHotState(CacheLineList& /*list*/) const {}
+  // A datagram for `peer` will probably follow.
+  virtual void PrefetchPeer(HostId /*peer*/) const {}
 
   // Passes a bounded number of authenticated datagrams to `handler`, which may call the three
   // datagram methods. Call in every iteration; it costs no system call unless `is_readable`. It

@@ -55,6 +55,21 @@ Result<> UdpLink::Attach(int epoll_descriptor, uint64_t token) {
   return {};
 }
 
+void UdpLink::ListHotState(CacheLineList& list) const {
+  list.AddRange(this, reinterpret_cast<uintptr_t>(&sender_) - reinterpret_cast<uintptr_t>(this));
+  list.AddObjects(threads_);
+  socket_->ListHotState(list);
+  batch_.ListHotState(list);
+  receiver_.ListHotState(list);
+  if (!is_send_offloaded_) sender_.ListHotState(list);
+}
+
+void UdpLink::PrefetchPeer(HostId peer) const {
+  if (peer >= addresses_.size()) return;
+  PrefetchObject(addresses_[peer]);
+  if (!is_send_offloaded_) sender_.PrefetchPeer(peer);
+}
+
 void UdpLink::SetSocketWatched(bool is_watched) {
   if (std::exchange(is_socket_watched_, is_watched) == is_watched) return;
   epoll_event event{.events = is_watched ? uint32_t{EPOLLIN} : 0, .data = {.u64 = token_}};

@@ -1,7 +1,7 @@
 // The unshaped link. See Link for its use.
 #pragma once
 
-#include "base/prefetch.h"
+#include "base/working_set.h"
 #include "net/io_threads.h"
 
 namespace coflow {
@@ -13,7 +13,8 @@ class UdpLink final : public Link {
   ~UdpLink() override;
 
   Result<> Attach(int epoll_descriptor, uint64_t token) override;
-  void PrefetchState() const override { PrefetchObject(*this); }
+  void ListHotState(CacheLineList& list) const override;
+  void PrefetchPeer(HostId peer) const override;
   void Receive(Time now, Time end_time, bool is_readable, Handler handler) override;
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;

@@ -13,6 +13,7 @@
 
 #include "base/fork_guard.h"
 #include "base/queues.h"
+#include "base/working_set.h"
 #include "net/link.h"
 
 namespace coflow {
@@ -67,6 +68,7 @@ class UdpSocket {
   [[nodiscard]] uint64_t GetKernelDropCount() const;
 
   void LogWarning(std::string_view message) const;
+  void ListHotState(CacheLineList& list) const { list.AddObjects(*this, calls_); }
 
  private:
   struct Option {

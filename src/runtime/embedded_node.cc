@@ -73,6 +73,16 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
 
   void ScheduleFlush() override { ScheduleIteration(); }
 
+  void ListHotState(CacheLineList& list) override {
+    const NodeLock lock(*this);
+    requests_.ListHotState(list);
+    list.AddMembers(dispatcher_, receiver_);
+    list.AddHandles(receiver_, weak_from_this());
+    list.AddVectors(replies_);
+    list.AddObjects(callback_time_);
+    if (runtime_) runtime_->ListHotState(list);
+  }
+
   std::vector<HostInfo> ListHosts() override {
     const NodeLock lock(*this);
     return runtime_ ? runtime_->ListHosts() : std::vector<HostInfo>();

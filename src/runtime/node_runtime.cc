@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "base/prefetch.h"
 #include "client/session.h"
 #include "config/key_file.h"
 #include "runtime/log.h"
@@ -20,9 +19,6 @@ enum Token : uint64_t { kLinkToken = NodeRuntime::kDriverToken + 1, kTaskToken, 
 // The link and the clients each get this long in an iteration. The Poll and the writes that follow
 // take about as long again. See journal/event-loop-stalls.md.
 constexpr Duration kTimeSlice = std::chrono::microseconds(350);
-// After a longer sleep, other processes have probably evicted the loop's state from the CPU's
-// cache. Its misses then cost more than its instructions, unless they overlap.
-constexpr Duration kCacheLifetime = std::chrono::microseconds(500);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr Duration kStalledJobTimeout = std::chrono::seconds(5);
 constexpr Duration kDiskCheckInterval = std::chrono::seconds(1);
@@ -212,14 +208,21 @@ bool NodeRuntime::HasToken(std::span<const epoll_event> events, uint64_t token) 
                              [&](const epoll_event& event) { return event.data.u64 == token; });
 }
 
+void NodeRuntime::ListHotState(CacheLineList& list) const {
+  list.AddRange(this, sizeof(void*));
+  list.AddMembers(now_, stop_phase_);
+  list.AddMembers(node_, clients_);
+  list.AddObjects(local_uid_, timer_, store_, disk_check_time_, link_, stamp_log_,
+                  reserved_datagram_);
+  list.AddVectors(local_replies_);
+  link_->ListHotState(list);
+  node_->ListHotState(list);
+}
+
 void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   ++wakeup_count_;
   const Time start_time = Clock::now();
-  if (start_time - std::exchange(now_, start_time) > kCacheLifetime) {
-    PrefetchObject(*this);
-    link_->PrefetchState();
-    node_->PrefetchState();
-  }
+  now_ = start_time;
   if (!events.empty()) timer_.NoteWakeUp(start_time);
   if (HasToken(events, kTimerToken)) has_only_messages_ = false;
   socket_delay_ = {};

@@ -67,6 +67,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void TakeLocalReplies(std::vector<ipc::ReplyMessage>& replies) { replies.swap(local_replies_); }
   [[nodiscard]] std::vector<HostInfo> ListHosts() const;
 
+  // See base/working_set.h.
+  void ListHotState(CacheLineList& list) const;
+
   static bool HasToken(std::span<const epoll_event> events, uint64_t token);
 
  private:
@@ -105,6 +108,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
     }
     link_->CommitDatagram(header, size);
   }
+  void PrefetchPeer(HostId peer) const override { link_->PrefetchPeer(peer); }
   [[nodiscard]] bool HasQueuedDatagrams(uint8_t queue) const override {
     return link_->HasQueuedDatagrams(queue);
   }

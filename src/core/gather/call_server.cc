@@ -69,6 +69,12 @@ Time CallServer::BoundIssueTime(HostId peer, const RequestFrame& frame) {
 void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload,
                                Time max_deadline) {
   const GatherId& gather = frame.gather;
+  // This host seldom hears from one lead, so its state is in no cache. The misses then overlap.
+  if (std::exchange(last_lead_, gather.lead) != gather.lead) {
+    ports_.GetPeers().PrefetchPeer(gather.lead);
+    calls_.PrefetchNewCall(gather.lead, {gather.GetKey(), frame.targets.front().shard_index});
+    transmitter_.PrefetchPeer(gather.lead);
+  }
   // A relay can hold a request while its lead restarts, and its age is then unknown. If instead the
   // incarnation is a new one, the lead's retry verifies it.
   if (peer != gather.lead && gather.lead_boot_id != services_.options.boot_id &&

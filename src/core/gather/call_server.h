@@ -48,6 +48,10 @@ class CallServer {
   // Frees the calls whose deadline has passed, and gives others to free workers.
   void Poll();
 
+  void ListHotState(CacheLineList& list) const {
+    service_table_.ListHotState(list);
+    calls_.ListHotState(list);
+  }
   [[nodiscard]] size_t GetCallCount() const { return calls_.GetUsage().call_count; }
   [[nodiscard]] uint64_t GetCachedBytes() const { return calls_.GetPayloadBytes(); }
   [[nodiscard]] bool HasUnfinishedCalls();
@@ -98,6 +102,7 @@ class CallServer {
   std::vector<CallKey> due_acks_;  // Within Poll.
   std::vector<ParentUpdate> parent_updates_;
   uint64_t last_call_id_;
+  HostId last_lead_ = kUnknownHost;  // Of the last request.
   bool is_draining_ = false;
   Timer expiry_timer_;
   size_t expected_fetch_count_ = 0;  // See IsTruncatedStatus.

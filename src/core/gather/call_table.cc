@@ -42,6 +42,13 @@ void CallTable::ChangeUsage(Call& call, const CallUsage& old_share, const CallUs
   services_.memory.call_bytes = total_usage_.memory_bytes;
 }
 
+void CallTable::PrefetchNewCall(HostId lead, CallKey key) const {
+  calls_.prefetch(key);
+  expired_calls_.Prefetch(lead);
+  finished_calls_.PrefetchEnds();
+  if (!spare_calls_.empty()) PrefetchObject(*spare_calls_.back());
+}
+
 Call& CallTable::Add(CallKey key, const CoflowSpec& spec, PayloadRef request) {
   std::unique_ptr<Call>& slot = calls_[key];
   if (spare_calls_.empty()) {
@@ -108,13 +115,26 @@ void CallTable::Schedule(Call& call) {
 Call* CallTable::TakeDueCall() {
   if (timers_.FireNext(services_.now)) return due_call_;
   while (!retained_calls_.empty() && retained_calls_.begin()->first <= services_.now) {
-    if (Call* call = retained_calls_.begin()->second.GetFront()) {
+    auto& due_calls = retained_calls_.begin()->second;
+    if (Call* call = due_calls.GetFront()) {
+      // Nothing has accessed these calls since their replies left.
+      PrefetchObject(*call);
       call->retention_link.Unlink();
+      calls_.prefetch(call->key);
+      expired_calls_.Prefetch(call->spec.lead);
+      if (call->payload) PrefetchObject(*call->payload);
+      if (const Call* next_call = due_calls.GetFront()) PrefetchObject(*next_call);
       return call;
     }
     retained_calls_.erase(retained_calls_.begin());
   }
   return nullptr;
+}
+
+void CallTable::ListHotState(CacheLineList& list) const {
+  if (last_usage_ != nullptr) list.AddObjects(*last_usage_);
+  list.AddHandles(timers_, calls_, spare_calls_);
+  list.AddNodes(retained_calls_);
 }
 
 Time CallTable::GetNextTimeout() const {

@@ -42,6 +42,8 @@ class CallTable {
   [[nodiscard]] bool HasExpired(const GatherId& gather, Time deadline) const {
     return expired_calls_.Contains(gather, deadline);
   }
+  // Prefetches what Find, HasExpired and Add need.
+  void PrefetchNewCall(HostId lead, CallKey key) const;
   // Adds a waiting call. The caller must set its deadline, and then call Schedule.
   Call& Add(CallKey key, const CoflowSpec& spec, PayloadRef request);
   void SetPayload(Call& call, PayloadRef payload);
@@ -69,6 +71,7 @@ class CallTable {
   }
   [[nodiscard]] uint64_t GetPayloadBytes() const { return payload_bytes_; }
   [[nodiscard]] const auto& GetCalls() const { return calls_; }
+  void ListHotState(CacheLineList& list) const;
 
  private:
   CallUsage& GetOrCreateUsage(uint32_t uid);

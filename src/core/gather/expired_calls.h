@@ -3,9 +3,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <vector>
 
 #include "wire/gather_frames.h"
 
@@ -15,11 +15,13 @@ class ExpiredCalls {
  public:
   void Add(CoflowKey key, const CoflowSpec& spec) {
     Entry& entry = entries_[spec.lead];
-    if (entry.boot_id != spec.lead_boot_id) entry = {.boot_id = spec.lead_boot_id};
+    if (std::exchange(entry.boot_id, spec.lead_boot_id) != spec.lead_boot_id) entry.bounds.clear();
     const Bound added{key - spec.lead_boot_id, Time(Duration(spec.rank))};
     if (entry.Covers(added)) return;
-    std::vector<Bound>& bounds = entry.bounds;
-    std::erase_if(bounds, [&](const Bound& bound) { return added.Covers(bound); });
+    auto& bounds = entry.bounds;
+    bounds.erase(std::remove_if(bounds.begin(), bounds.end(),
+                                [&](const Bound& bound) { return added.Covers(bound); }),
+                 bounds.end());
     bounds.insert(std::ranges::lower_bound(bounds, added.sequence, {}, &Bound::sequence), added);
     if (bounds.size() <= kMaxBoundCount) return;
     // The lead has most likely reached the two earliest deadlines, so those bounds are merged.
@@ -33,6 +35,7 @@ class ExpiredCalls {
     return found != entries_.end() && found->second.boot_id == gather.lead_boot_id &&
            found->second.Covers({gather.sequence, deadline});
   }
+  void Prefetch(HostId lead) const { entries_.prefetch(lead); }
 
  private:
   static constexpr size_t kMaxBoundCount = 15;
@@ -54,7 +57,8 @@ class ExpiredCalls {
     }
 
     BootId boot_id = 0;
-    std::vector<Bound> bounds;  // By ascending sequence, and descending deadline.
+    // By ascending sequence, and descending deadline.
+    absl::InlinedVector<Bound, 2> bounds;
   };
 
   absl::flat_hash_map<HostId, Entry> entries_;

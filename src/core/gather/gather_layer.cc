@@ -128,6 +128,15 @@ bool GatherLayer::Poll() {
   return needs_port_poll;
 }
 
+void GatherLayer::ListHotState(CacheLineList& list) const {
+  list.AddRange(this, 1);
+  outliers_.ListHotState(list);
+  list.AddMembers(socket_health_, server_);
+  list.AddObjects(held_gathers_);
+  server_.ListHotState(list);
+  lead_.ListHotState(list);
+}
+
 void GatherLayer::FillGauges(NodeMetrics& metrics) const {
   metrics.running_gathers = lead_.GetGatherCount();
   metrics.known_outliers = outliers_.CountOutliers();

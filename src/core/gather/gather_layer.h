@@ -50,6 +50,7 @@ class GatherLayer {
 
   // Call it after each Poll of the ports. Returns true if they need another Poll.
   bool Poll();
+  void ListHotState(CacheLineList& list) const;
   void FillGauges(NodeMetrics& metrics) const;
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 

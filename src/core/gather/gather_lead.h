@@ -38,6 +38,10 @@ class GatherLead {
   // Of the running gathers that are nested in the call.
   [[nodiscard]] NestedCost GetNestedCost(uint64_t parent_call_id) const;
 
+  // What Poll and GetNestedCost read while no gather runs.
+  void ListHotState(CacheLineList& list) const {
+    list.AddMembers(resources_.proposals, nested_gathers_);
+  }
   [[nodiscard]] size_t GetGatherCount() const { return gathers_.size(); }
   [[nodiscard]] std::optional<Time> GetLatestDeadline() const;
   [[nodiscard]] Time GetEarliestStartTime() const;

@@ -82,6 +82,13 @@ class OutlierTable {
   // The encoded frame for a datagram to `peer` that has `room` bytes left. It is empty while there
   // are no outliers, and valid until the next call.
   Bytes EncodeFrame(HostId peer, size_t room);
+  void ListHotState(CacheLineList& list) const {
+    list.AddMembers(entries_, last_datagram_);
+    if (entries_.empty()) return;
+    list.AddRange(&frame_, 2 * kCacheLineBytes);
+    list.AddHandles(entries_);
+    list.AddVectors(keys_, encoded_frame_);
+  }
 
  private:
   struct Evidence {

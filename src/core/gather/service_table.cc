@@ -223,10 +223,25 @@ WorkerEvents ServiceTable::Poll() {
   WorkerEvents events;
   for (Service* service : changed_services_) {
     service->is_poll_due = false;
+    last_polled_service_id_ = service->id;
     service->queue.Poll(events);
   }
   changed_services_.clear();
   return events;
+}
+
+// It has no room for many services, so it takes the one with the latest call.
+void ServiceTable::ListHotState(CacheLineList& list) const {
+  list.AddVectors(changed_services_);
+  list.AddNodes(services_by_name_, registrations_);
+  const auto found = services_by_id_.find(last_polled_service_id_);
+  if (found == services_by_id_.end()) return;
+  const Service& service = *found->second;
+  list.AddRange(&service, 1);
+  list.AddObjects(service.declaration.has_own_queue, service.is_poll_due, service.health);
+  service.user_loads.ListHotState(list);
+  service.pool.ListHotState(list);
+  service.queue.ListHotState(list);
 }
 
 std::vector<ServiceReport> ServiceTable::ListServices() const {

@@ -47,6 +47,7 @@ class ServiceTable {
   WorkerEvents Poll();
 
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
+  void ListHotState(CacheLineList& list) const;
 
  private:
   using ServiceMap = std::map<ServiceName, std::list<Service>, ServiceNameLess>;
@@ -81,6 +82,7 @@ class ServiceTable {
   ServiceMap services_by_name_;
   absl::flat_hash_map<uint64_t, Service*> services_by_id_;
   uint64_t last_service_id_ = 0;
+  uint64_t last_polled_service_id_ = 0;
   RegistrationMap registrations_;  // By client and request id.
 };
 

@@ -66,6 +66,12 @@ class WorkerPool {
   [[nodiscard]] size_t GetDeliveryCount() const { return deliveries_.size(); }
   // Adds this pool to `report`.
   void FillReport(ServiceReport& report) const;
+  void ListHotState(CacheLineList& list) const {
+    list.AddRange(this, 1);
+    list.AddNodes(registrations_);
+    list.AddHandles(deliveries_);
+    list.AddMembers(worker_count_, mean_idle_time_);
+  }
 
  private:
   static constexpr int kSlowShareWindow = 128;

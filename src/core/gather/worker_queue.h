@@ -51,6 +51,10 @@ class WorkerQueue {
   void Poll(WorkerEvents& events);
 
   [[nodiscard]] size_t GetSize() const { return arrivals_.size() + positions_.size(); }
+  void ListHotState(CacheLineList& list) const {
+    list.AddMembers(arrivals_, overrun_checks_);
+    list.AddVectors(arrivals_);
+  }
 
  private:
   enum class Tier : uint8_t { kSample, kDeadline, kSpare };

@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "base/payload.h"
+#include "base/prefetch.h"
 #include "base/spec.h"
+#include "base/working_set.h"
 
 namespace coflow {
 
@@ -30,6 +32,10 @@ class Coalescer {
   [[nodiscard]] bool HasRoom(size_t part_size) const { return used_size_ + part_size <= kCapacity; }
   [[nodiscard]] bool HasPeer(HostId peer) const {
     return !IsEmpty() && peer < open_datagrams_.size() && open_datagrams_[peer] != 0;
+  }
+  void ListHotState(CacheLineList& list) const { list.AddVectors(bytes_, parts_, datagrams_); }
+  void PrefetchPeer(HostId peer) const {
+    if (peer < open_datagrams_.size()) PrefetchObject(open_datagrams_[peer]);
   }
   // Returns the space for a part of `size` bytes, which is valid until the next call. The part
   // joins the last datagram for `peer` if that has `queue`, and if the two fit `max_size` or the

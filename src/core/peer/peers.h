@@ -142,6 +142,16 @@ class Peers final : private HandshakePacer::Delegate {
   // The same without the gaps that followed a silence of their peer. Those are from an outage of
   // that peer, or from some earlier time.
   [[nodiscard]] int64_t GetFreshMissingCount() const { return fresh_missing_count_; }
+  void ListHotState(CacheLineList& list) const {
+    list.AddRange(this, 1);
+    list.AddMembers(peers_, held_datagrams_);
+    list.AddObjects(retry_limiter_, has_failed_disk_);
+  }
+  void PrefetchPeer(HostId peer) const {
+    peers_.prefetch(peer);
+    const std::vector<double>& rates = services_.options.membership->link_mbps;
+    if (peer < rates.size()) PrefetchObject(rates[peer]);
+  }
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
   // Up to `count` other hosts for which `is_eligible` holds; reachable ones first. They are in the

@@ -93,6 +93,16 @@ class Transmitter {
   // Moves the next loopback datagram to `datagram`; returns false if there is none.
   bool TakeLoopback(std::vector<std::byte>& datagram);
 
+  void ListHotState(CacheLineList& list) const {
+    list.AddObjects(*this);
+    list.AddVectors(frame_buffer_);
+    coalescer_.ListHotState(list);
+  }
+  // A frame for `peer` will probably follow.
+  void PrefetchPeer(HostId peer) const {
+    coalescer_.PrefetchPeer(peer);
+    services_.environment.PrefetchPeer(peer);
+  }
   [[nodiscard]] RttEstimator& GetRtt() const { return rtt_; }
   // `refresh` is called before each use of the piggyback frames, which state their own age.
   void SetPiggybackRefresh(std::function<void()> refresh) {

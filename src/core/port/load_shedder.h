@@ -100,6 +100,10 @@ class LoadShedder {
     frame_time_ = services_.now;
     table_.HandleFrame(peer, frame);
   }
+  void ListHotState(CacheLineList& list) const {
+    if (!served_services_.empty()) list.AddObjects(*served_services_.begin());
+    list.AddHandles(served_services_);
+  }
   void Poll() { table_.Poll(); }
 
  private:

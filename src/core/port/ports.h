@@ -26,6 +26,10 @@ class Ports {
     services_.busy_time += time;
     meters_.cpu.NoteBusyTime(time);
   }
+  void ListHotState(CacheLineList& list) const {
+    list.AddObjects(*this);
+    shedder_.ListHotState(list);
+  }
   // See GrantFrame::path_mbps.
   void NotePeerPath(HostId peer, uint32_t path_mbps);
   // The rate at which `peer` can receive, as far as this host knows.

@@ -22,6 +22,7 @@ class UserLoads {
   void NoteQuery(uint32_t uid, Duration asked_time, Duration served_time, double weight);
   // The largest share of the port that bulk of `user` may take ahead of other users' queries.
   [[nodiscard]] double ComputeMaxShare(const PortUser& user) const;
+  void ListHotState(CacheLineList& list) const { list.AddNodes(entries_); }
 
  private:
   struct Entry {
