@@ -21,3 +21,8 @@ The mistake was a good test, though: one saturated machine made every other lead
 
 The shuffle of 80 GB completed, with every byte verified, although five machines lost power for 100 s and five were paused for 29 s. Gathers of live leads did not change visibly during those faults.
 There were 10 late notices and one priority split of 220 ms; the six notices that the report names were on the saturated machine.
+
+## The second question
+
+Hosts now judge their own overload, and the job and the daemon share memory. The simulator's noisy machines no longer shed needlessly. Do real ones, with one replica and with stored coflows,
+what delays the gathers that are still late, and does the goodput hold at two and five times the rate?
