@@ -26,3 +26,20 @@ There were 10 late notices and one priority split of 220 ms; the six notices tha
 
 Hosts now judge their own overload, and the job and the daemon share memory. The simulator's noisy machines no longer shed needlessly. Do real ones, with one replica and with stored coflows,
 what delays the gathers that are still late, and does the goodput hold at two and five times the rate?
+
+Commit 54bf39f4 on a much noisier cluster: the median VM lost 0.5 vCPUs, and the worst 2.8. Runs of 6 counted seconds, in this order within each row.
+
+| Traffic | Bare UDP, % on time | coflow |
+|---|---|---|
+| Embedded, one replica, 1,250 a second | 58.7, 68.9 | 13.8 with none shed; 21.8 to 31.6 in three variants |
+| Embedded, three replicas, 3,000 a second | 72.3 | 81.5 |
+| Twice that rate | 23.3 | 80.3 |
+| Five times | | 21.4, which is 3,200 a second against 2,450 at the normal rate |
+| `search` through daemons: gathers | 72.3 | 47.3, with 39 shed |
+| Its stored coflows from 100 ms | 42.2 | 1.0, with none shed |
+
+So shedding had hidden a second loss with one replica. The machines that most misses waited for ran for only 0.7 vCPUs, and waited for their hypervisor for 2.5 to 2.8.
+Their limit is therefore the number of wake-ups, and not the work. And stored coflows, which have no replicas, now overloaded those machines, while the gathers were shed.
+
+The checker reported 440 priority splits. Four machines had synchronized their run time with an error of 240 ms, because all their 16 probes had waited in the socket of a machine that started late.
+Without those four records there is no split. Probes now count only after the first response. One report of a wrong DSCP, in the first 100 ms, probably has the same cause.

@@ -210,7 +210,9 @@ void SpecExchange::HandleMessage(const Message& message) {
   }
   if (message.echoed_time && !origin_) {
     const Duration half_rtt = (now - *message.echoed_time) / 2;
-    ++sample_count_;
+    // A machine that starts late answers all the probes in its socket at once.
+    first_echo_time_ = std::min(first_echo_time_, now);
+    sample_count_ += *message.echoed_time >= first_echo_time_;
     if (!best_sample_.error || half_rtt < *best_sample_.error) {
       best_sample_ = {now - half_rtt - *message.run_time, half_rtt};
     }

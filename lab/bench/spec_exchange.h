@@ -100,6 +100,7 @@ class SpecExchange {
   std::optional<Time> origin_;
   Synchronization best_sample_;
   int sample_count_ = 0;
+  Time first_echo_time_ = Time::max();
   asio::thread_pool publisher_{1};
   std::jthread thread_;
 };
