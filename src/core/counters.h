@@ -39,6 +39,7 @@ namespace coflow {
   X(gathers_admitted, "Gathers admitted by this lead")                               \
   X(gathers_demoted, "Gathers demoted by this lead, shed ones included")             \
   X(gathers_shed, "Gathers that this lead shed for a host's overload")               \
+  X(gathers_batched, "Gathers that joined an earlier one in a batch of requests")    \
   X(gathers_completed, "Gathers that got every reply before the deadline")           \
   X(gathers_missed, "Gathers that reached their deadline")                           \
   X(gathers_stopped, "Gathers cancelled, stopped early or ended by errors")          \

@@ -14,7 +14,7 @@ namespace coflow {
 template <typename Message>
 void EncodeFrame(std::vector<std::byte>& output, const Message& frame) {
   constexpr size_t kType = kTagOf<Frame, Message>;
-  static_assert(2 * kType < std::to_integer<size_t>(kPartMarker),
+  static_assert(2 * kType < std::to_integer<size_t>(kPartPadding),
                 "the header must fit in one byte");
   const size_t header_offset = output.size();
   Encoder encoder(output);

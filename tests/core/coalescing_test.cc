@@ -59,14 +59,15 @@ class CoalescingTest : public testing::Test, public Environment {
   RttEstimator rtt_{services_};
   Transmitter transmitter_{services_, rtt_};
   Peers peers_{services_, transmitter_, [](HostId /*peer*/, bool /*has_restarted*/) {}};
-  size_t max_sent_size_ = 0;
+  std::vector<size_t> sent_sizes_;
 
  private:
   MutableBytes ReserveDatagram() override { return buffer_; }
   void CommitDatagram(const DatagramHeader& header, size_t size) override {
     ASSERT_LE(size, services_.GetMaxPlaintextSize());
-    max_sent_size_ = std::max(max_sent_size_, size);
-    EXPECT_FALSE(header.peer == kOldPeer && buffer_[0] == kPartMarker);
+    sent_sizes_.push_back(size);
+    EXPECT_FALSE(header.peer == kOldPeer &&
+                 (buffer_[0] == kPartMarker || buffer_[0] == kPartPadding));
     SentDatagram& datagram = datagrams_.emplace_back(SentDatagram{header.peer, header.queue});
     EXPECT_TRUE(
         DecodeFrames(Bytes(buffer_).first(size), [&]<typename Message>(const Message& frame) {
@@ -107,7 +108,17 @@ TEST_F(CoalescingTest, PeerWithoutTheCapabilityGetsSeparateDatagrams) {
 TEST_F(CoalescingTest, SmallRepliesStillPassATunnel) {
   for (CoflowKey key = 1; key <= 40; ++key) SendShardReply(1, key, kMaxSmallPayloadBytes);
   EXPECT_EQ(TakeDatagrams().size(), 10);
-  EXPECT_LE(max_sent_size_ + kIpUdpBytes + kEnvelopeBytes, 1280);
+  EXPECT_LE(std::ranges::max(sent_sizes_) + kIpUdpBytes + kEnvelopeBytes, 1280);
+}
+
+TEST_F(CoalescingTest, DatagramsForOnePeerArePaddedToEqualSizes) {
+  for (const HostId peer : {HostId{1}, kOldPeer}) {
+    sent_sizes_.clear();
+    for (CoflowKey key = 1; key <= 14; ++key) SendShardReply(peer, key, 2000 + key);
+    TakeDatagrams();
+    sent_sizes_.pop_back();
+    EXPECT_EQ(std::ranges::min(sent_sizes_) == std::ranges::max(sent_sizes_), peer != kOldPeer);
+  }
 }
 
 TEST_F(CoalescingTest, RandomFramesArriveOnceAndInTheirOrder) {

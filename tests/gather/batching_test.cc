@@ -6,17 +6,17 @@ namespace {
 
 class GatherBatchingTest : public GatherTest {
  protected:
+  [[nodiscard]] uint64_t CountDatagrams() const {
+    return GetFabricCounters().data_datagrams + GetFabricCounters().control_datagrams;
+  }
   // Returns the datagrams for each flow of `gather_count` gathers that start together.
   double RunTogether(size_t gather_count, size_t shard_count) {
-    const auto count_datagrams = [&] {
-      return GetFabricCounters().data_datagrams + GetFabricCounters().control_datagrams;
-    };
-    const uint64_t earlier_count = count_datagrams();
+    const uint64_t earlier_count = CountDatagrams();
     std::vector<Observation*> gathers(gather_count);
     for (Observation*& seen : gathers)
       seen = &Launch({.timeout = 2s, .shards = MakeShards(shard_count)});
     for (Observation* seen : gathers) ExpectComplete(*seen);
-    return static_cast<double>(count_datagrams() - earlier_count) / (gather_count * shard_count);
+    return static_cast<double>(CountDatagrams() - earlier_count) / (gather_count * shard_count);
   }
 };
 
@@ -28,6 +28,73 @@ TEST_F(GatherBatchingTest, ConcurrentGathersShareDatagrams) {
   RunTogether(1, 32);
   EXPECT_THAT(RunTogether(1, 32), testing::AllOf(testing::Ge(2), testing::Le(2.2)));
   EXPECT_LE(RunTogether(12, 32), 0.75);
+}
+
+// Every host needs 30 us for a datagram, so without batches the lead serves 460 gathers a second.
+class LoadedLeadTest : public GatherBatchingTest {
+ protected:
+  static constexpr size_t kShardCount = 64;
+
+  LoadedLeadTest() {
+    Start({.host_count = kShardCount + 1,
+           .fabric = {.link_mbps = 100'000, .port_buffer_bytes = 4 << 20, .mtu = 9000},
+           .datagram_cpu_time = 30us});
+    reply_size = 200;
+    for (int count = 0; count < 10; ++count) RunTogether(1, kShardCount);
+  }
+  // Starts a gather every `interval`, and returns the datagrams for each flow.
+  double RunPeriodically(size_t gather_count, Duration interval) {
+    const uint64_t earlier_count = CountDatagrams();
+    std::vector<Observation*> gathers(gather_count);
+    for (Observation*& seen : gathers) {
+      seen = &Launch({.timeout = 100ms, .shards = MakeShards(kShardCount)});
+      cluster->RunFor(interval);
+    }
+    for (Observation* seen : gathers) ExpectComplete(*seen);
+    return static_cast<double>(CountDatagrams() - earlier_count) / (gather_count * kShardCount);
+  }
+};
+
+TEST_F(LoadedLeadTest, BatchesGrowWithTheLoad) {
+  EXPECT_GE(RunPeriodically(20, 10ms), 2);
+  EXPECT_EQ(GetLeadMetrics().gathers_batched, 0);
+  EXPECT_LE(RunPeriodically(200, 2ms), 1.6);
+  EXPECT_LE(RunPeriodically(400, 1ms), 0.6);
+}
+
+TEST_F(LoadedLeadTest, UnansweredGatherHoldsOnlyGathersToItsHostsAndOnlyBriefly) {
+  for (HostId host = 1; host <= 8; ++host) cluster->GetHost(host).Pause();
+  const auto measure_hold = [&](std::vector<ReplicaList> shards, Duration timeout) {
+    const Time start_time = cluster->GetTime();
+    const uint64_t request_count = GetLeadMetrics().requests_sent + shards.size();
+    Launch({.timeout = timeout, .shards = std::move(shards)});
+    EXPECT_TRUE(cluster->RunUntil([&] { return GetLeadMetrics().requests_sent >= request_count; }));
+    const Duration hold_time = cluster->GetTime() - start_time;
+    cluster->RunFor(3ms);
+    return hold_time;
+  };
+  EXPECT_LT(measure_hold(MakeShards(kShardCount), 10s), 1ms);
+  EXPECT_THAT(measure_hold(MakeShards(kShardCount), 50ms),
+              testing::AllOf(testing::Gt(5ms), testing::Lt(11ms)));
+  EXPECT_LT(measure_hold(MakeShards(kShardCount), 10s), 21ms);
+  EXPECT_LT(measure_hold(MakeShards(kShardCount - 1), 10s), 1ms);
+  cluster->RunFor(30ms);
+  EXPECT_LT(measure_hold(MakeShards(kShardCount), 10s), 1ms);
+}
+
+TEST_F(LoadedLeadTest, CancelledMemberLeavesItsBatch) {
+  std::vector<Observation*> gathers;
+  for (int index = 0; index < 60; ++index) {
+    Observation& seen = Launch({.timeout = 100ms, .shards = MakeShards(kShardCount)});
+    cluster->RunFor(300us);
+    if (index % 3 == 0) {
+      cluster->GetHost(0).Stop(seen.request_id);
+    } else {
+      gathers.push_back(&seen);
+    }
+  }
+  for (Observation* seen : gathers) ExpectComplete(*seen);
+  EXPECT_GT(GetLeadMetrics().gathers_batched, 30);
 }
 
 TEST_F(GatherBatchingTest, PathThatDropsOnlyCoalescedRepliesIsProbed) {

@@ -46,13 +46,19 @@ class CoflowHost {
   }
 
   void StartLoad() {
-    if (!source_.IsClosedLoop()) return ScheduleGather(Clock::now());
+    if (!source_.IsClosedLoop()) {
+      client_->RunAt(Clock::now(), [this] { ScheduleGather(Clock::now()); });
+      return;
+    }
     for (uint32_t index = 0; index < options_.depth; ++index) RepeatGather(Clock::now());
   }
 
  private:
   void ScheduleGather(Time previous_time) {
-    const Time time = previous_time + source_.DrawGap();
+    const Time now = Clock::now();
+    Time time = previous_time + source_.DrawGap();
+    for (; time <= now && time < state_.end_time.load(); time += source_.DrawGap())
+      StartGather(time);
     if (time >= state_.end_time.load()) return;
     client_->RunAt(time, [this, time] {
       StartGather(time);

@@ -46,7 +46,7 @@ std::optional<BenchGather> LoadSource::DrawGather(Time start_time) {
                      .shard_count = options_.shard_count,
                      .first_host_index = static_cast<uint32_t>(random_() >> 40),
                      .start_time = start_time,
-                     .deadline = start_time + FromSeconds(0.3)};
+                     .deadline = start_time + FromSeconds(options_.timeout_ms / 1e3)};
   if (options_.shard_count == 0) gather.shard_count = 100 + random_() % 301;
   if (options_.reply_bytes != 0) return gather;
   std::uniform_real_distribution uniform;

@@ -226,6 +226,8 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0U, kMaxBenchReplyBytes));
   app.add_option("--rate", options.rate, "Gathers a second; 0: a closed loop")
       ->check(CLI::Range(0.0, 1e7));
+  app.add_option("--timeout-ms", options.timeout_ms, "Unless --bytes is 0")
+      ->check(CLI::Range(1, 300));
   app.add_option("--depth", options.depth, "Of a closed loop")->check(CLI::Range(1, 128));
   app.add_flag("--periodic", options.is_periodic, "Equal gaps instead of Poisson arrivals");
   app.add_option("--mtu", options.mtu)->check(CLI::Range(1280, 9000));

@@ -34,6 +34,23 @@ SelectionTerms MakeSelectionTerms(const GatherRequest& request, uint32_t caller_
                               2 * overload - 1 < std::generate_canonical<double, 32>(random)};
 }
 
+BatchTerms MakeBatchTerms(Ports& ports, const GatherRequest& request, uint32_t caller_uid,
+                          ServiceHistory& history) {
+  IngressPort& ingress = ports.GetIngress();
+  BatchTerms terms{
+      .uid = caller_uid,
+      .deadline = request.deadline,
+      .reply_work = ComputeReplyWork(ports.GetServices(), history.GetReplySize().Get(1))};
+  // On a busy link, the order of the plan matters more than the cost of datagrams.
+  const bool is_link_busy =
+      ingress.GetPlannedTime() >
+          Scale(request.timeout, kGatherTuning.requests.busy_timeout_share) &&
+      ingress.GetCapacity().GetBottleneck(terms.reply_work) != Bottleneck::kCpu;
+  if (history.HasShortCalls() && !is_link_busy)
+    terms.latency = ingress.GetRtt().GetBase() + history.GetHandlerTime().GetBound(2);
+  return terms;
+}
+
 }  // namespace
 
 Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle handle,
@@ -54,7 +71,9 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
               table_, query.uid, *tree_version_),
       ack_delay_(ChooseAckDelay(history_->GetHandlerTime(), request_.timeout)),
-      scheduler_(resources.ports, request_, table_, writer_, *history_),
+      batch_(resources.batcher.AddGather(
+          *this, table_, MakeBatchTerms(resources.ports, request_, query.uid, *history_))),
+      scheduler_(resources.ports, request_, table_, writer_, *history_, batch_->first_host),
       switcher_(resources.ports, request_, table_, scheduler_, writer_, resources.model, *history_),
       monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
                history_->GetHandlerTime(), ack_delay_),
@@ -125,10 +144,38 @@ bool Gather::CanGrantUnannounced(ServiceClass /*service_class*/) const {
 }
 
 bool Gather::GrantUnannounced(ServiceClass service_class) {
-  if (!scheduler_.GrantNext(service_class)) return false;
-  monitor_.RecordRequests();
-  RequestPoll();
+  absl::InlinedVector<Gather*, 32> members;
+  absl::InlinedVector<RequestScheduler*, 32> followers;
+  for (Gather* member : batch_->members) {
+    if (member != this && member->scheduler_.CanFollow(scheduler_) &&
+        member->GetServiceClass() == service_class && !member->IsPaused() &&
+        member->CanGrantUnannounced(service_class)) {
+      members.push_back(member);
+      followers.push_back(&member->scheduler_);
+    }
+  }
+  if (!scheduler_.GrantNext(service_class, followers)) return false;
+  members.push_back(this);
+  for (Gather* member : members) {
+    member->RecordRequests();
+    member->RequestPoll();
+  }
   return true;
+}
+
+void Gather::RecordRequests() {
+  monitor_.RecordRequests();
+  if (table_.GetCount(ShardState::kHeld) < table_.GetSize())
+    resources_.batcher.RecordRequests(batch_);
+}
+
+void Gather::UpdateBatch() {
+  if (phase_ == Phase::kEnded) std::erase(batch_->members, this);
+  if (is_answered_) return;
+  is_answered_ =
+      phase_ == Phase::kEnded ||
+      table_.GetRespondedCount() >= kGatherTuning.batches.answered_share * table_.GetSize();
+  if (is_answered_) resources_.batcher.RecordAnswer(*batch_);
 }
 
 void Gather::UpdateDemand() {
@@ -568,6 +615,7 @@ void Gather::HandleTimeout() {
   if (phase_ != Phase::kRunning) return;
   if (GetStatus() != Status::kDemoted && now >= scheduler_.ComputeReleaseTime()) {
     scheduler_.ReleaseHeldRequests();
+    resources_.batcher.RecordRequests(batch_);
   }
   if (receivers_.direct_count > 0 && now >= overdue_time_) StartOverdueTransfers();
   if (now < monitor_.GetCheckTime()) return;
@@ -581,10 +629,12 @@ void Gather::HandleTimeout() {
 void Gather::SendInitialRequests() {
   SetState(phase_, Phase::kRunning);
   grant_expiry_ = services_.now + kGrantLifetime;
-  if (GetStatus() != Status::kDemoted) {
-    scheduler_.SendFirstRequests(resources_.model.delays.GetDeviation());
-  }
-  monitor_.RecordRequests();
+  const bool is_alone = batch_->members.size() == 1;
+  scheduler_.Start(resources_.model.delays.GetDeviation(),
+                   is_alone ? 0s : resources_.ports.GetIngress().GetPortTime(batch_->work));
+  if (GetStatus() != Status::kDemoted && is_alone) scheduler_.SendFirstRequests();
+  RecordRequests();
+  resources_.has_new_demands |= table_.GetCount(ShardState::kHeld) > 0;
 }
 
 bool Gather::Poll() {
@@ -592,6 +642,7 @@ bool Gather::Poll() {
   if (phase_ == Phase::kPlanning) SendInitialRequests();
   is_poll_due_ = false;
   UpdatePortNeed();
+  UpdateBatch();
   if (phase_ == Phase::kEnded) {
     if (progress_.update) {
       services_.environment.SendReply(handle_, GatherProgress{.update = progress_.update});

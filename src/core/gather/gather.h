@@ -8,6 +8,7 @@
 #include "core/gather/call.h"
 #include "core/gather/cost_estimate.h"
 #include "core/gather/gather_shedding.h"
+#include "core/gather/request_batcher.h"
 #include "core/gather/shard_monitor.h"
 
 namespace coflow {
@@ -23,12 +24,13 @@ struct GatherResources {
   std::vector<CoflowKey> changed_keys;         // The gathers whose Poll is due.
   absl::flat_hash_set<ClientId> slow_clients;  // See Node::SetClientSlow.
   uint32_t planned_count = 0;                  // The gathers that are in the ingress port's plan.
-  bool has_new_demands = false;                // One has joined it since the port's last Poll.
+  bool has_new_demands = false;  // One has joined it, or started, since its last Poll.
   // The demoted gathers that wait for room in the plan, by deadline.
   absl::btree_set<std::pair<Time, CoflowKey>> displaced_gathers;
   // For each uid, the gathers that `planned_count` counts, by deadline.
   absl::btree_map<uint32_t, absl::btree_set<std::pair<Time, CoflowKey>>> planned_gathers;
   std::vector<NestedEnd> nested_ends;
+  RequestBatcher batcher{ports};
 };
 
 class Gather final : private InboundGroup {
@@ -70,6 +72,8 @@ class Gather final : private InboundGroup {
   // once the gather has ended; it must then be destroyed.
   bool Poll();
 
+  using InboundGroup::GetKey;
+  [[nodiscard]] bool IsHeld() const { return batch_->is_held; }
   [[nodiscard]] Time GetStartTime() const { return request_.deadline - request_.timeout; }
   [[nodiscard]] Time GetDeadline() const { return request_.deadline; }
   [[nodiscard]] RequestHandle GetHandle() const { return handle_; }
@@ -85,7 +89,7 @@ class Gather final : private InboundGroup {
 
  private:
   enum class Phase : uint8_t {
-    kWaiting,   // The port's plan is full.
+    kWaiting,   // Its batch is held, or the port's plan is full.
     kPlanning,  // The port has not yet planned it, and may demote it before it costs anything.
     kRunning,
     kEnded,
@@ -108,6 +112,9 @@ class Gather final : private InboundGroup {
   }
   Shard* FindUnfinishedShard(uint64_t index, HostId peer);
   void SendInitialRequests();
+  void RecordRequests();
+  // Tells the batcher once most shards have responded, and leaves the batch at the end.
+  void UpdateBatch();
   void HandleTimeout();
   void UpdateDemand();
   [[nodiscard]] bool IsDisplaced() const;
@@ -146,6 +153,7 @@ class Gather final : private InboundGroup {
   const std::shared_ptr<TreeVersion> tree_version_;  // Shared with the parent call.
   RequestWriter writer_;
   const Duration ack_delay_;
+  const std::shared_ptr<RequestBatch> batch_;
   RequestScheduler scheduler_;
   ReplicaSwitcher switcher_;
   ShardMonitor monitor_;
@@ -161,6 +169,7 @@ class Gather final : private InboundGroup {
   std::optional<DemotionCause> demotion_cause_;
   bool is_parent_demoted_ = false;  // Its delays then say nothing about the load.
   bool is_poll_due_ = false;
+  bool is_answered_ = false;                                    // See RequestBatcher::RecordAnswer.
   GatherProgress progress_;                                     // Not yet reported.
   size_t result_batch_size_ = std::min(table_.GetSize(), 16U);  // The most that one has had.
   Time overdue_time_ = kNever;  // No direct reply needs a transfer before it; see ReplyReceiver.

@@ -116,8 +116,8 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     nested_gathers_.emplace(parent->call_id, id.GetKey());
     if (parent->status == Status::kDemoted) gather->DemoteWithParent();
   }
+  if (!gather->IsHeld()) waiting_gathers_.emplace(uid, deadline, id.GetKey());
   gathers_.emplace(id.GetKey(), std::move(gather));
-  waiting_gathers_.emplace(uid, deadline, id.GetKey());
   ActivateGathers();
   return {};
 }
@@ -151,6 +151,10 @@ bool GatherLead::HasPlanSlot(uint32_t uid, Time deadline) {
 }
 
 void GatherLead::ActivateGathers() {
+  for (const auto& batch : resources_.batcher.TakeReleasedBatches()) {
+    for (const Gather* gather : batch->members)
+      waiting_gathers_.emplace(gather->GetCallerUid(), gather->GetDeadline(), gather->GetKey());
+  }
   for (auto entry = waiting_gathers_.begin(); entry != waiting_gathers_.end();) {
     const auto [uid, deadline, key] = *entry;
     if (HasPlanSlot(uid, deadline)) {

@@ -39,6 +39,22 @@ struct GatherTuning {
     uint64_t unscheduled_request_bytes = 16 << 10;
   } requests;
 
+  // RequestBatcher; journal/request-batches.md.
+  struct Batches {
+    // Batches save little beside longer handlers, whose replies also leave one by one.
+    Duration max_handler_time = 200us;
+    // A gather is held for at most this share of its slack, and for at most this time. The same
+    // limits apply to the port time of its batch.
+    double max_slack_share = 0.2;
+    Duration max_delay = 20ms;
+    // A batch uses no relays if that takes at most this many sends for each member.
+    size_t max_direct_sends = 100;
+    // Only the link's time counts for a smaller batch.
+    size_t min_cpu_limited_size = 8;
+    // A gather counts as answered once this share of its shards has responded.
+    double answered_share = 0.97;
+  } batches;
+
   // ServiceHistory and ReplySample; journal/gather-requests.md.
   struct History {
     // The fast replies of a gather arrive first, so an average of replies must span a whole gather.

@@ -5,7 +5,8 @@
 namespace coflow {
 
 RequestScheduler::RequestScheduler(Ports& ports, const GatherRequest& request, ShardTable& table,
-                                   RequestWriter& writer, ServiceHistory& history)
+                                   RequestWriter& writer, ServiceHistory& history,
+                                   HostId first_host)
     : services_(ports.GetServices()),
       ingress_(ports.GetIngress()),
       request_(request),
@@ -14,12 +15,11 @@ RequestScheduler::RequestScheduler(Ports& ports, const GatherRequest& request, S
       history_(history) {
   // Adjacent host ids often share a rack. In the order of the ids, a gather would draw its whole
   // rate through one uplink at a time, and gathers would accumulate at the slowest one. So blocks
-  // of ids are shuffled; within a block, a relay's requests stay in its rack. The random offset
+  // of ids are shuffled; within a block, a relay's requests stay in its rack. The random first host
   // spreads the work of relays, and varies the sample. See journal/shared-uplinks.md.
   constexpr uint32_t kHostsPerBlock = 8;
   constexpr uint32_t kGoldenRatio = 0x9E3779B9;
   const std::span<Shard> shards = table.GetShards();
-  const HostId first_host = shards[services_.random() % shards.size()].host;
   std::vector<uint64_t> sort_keys;
   sort_keys.reserve(shards.size());
   for (const Shard& shard : shards) {
@@ -46,6 +46,11 @@ PortWork RequestScheduler::EstimateGrantWork(uint32_t granted_size) const {
              : ComputeReplyWork(services_, std::min<uint64_t>(mean_size, granted_size));
 }
 
+PortWork RequestScheduler::ComputeReservation(uint32_t granted_size) const {
+  return IsSizeKnown() ? EstimateGrantWork(granted_size)
+                       : ComputeReplyWork(services_, granted_size);
+}
+
 PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
   if (!HasSample()) return ComputeReplyWork(services_, 0) * reply_count;
   // The standard error of a small or heavy-tailed sample is itself uncertain.
@@ -69,14 +74,15 @@ bool RequestScheduler::IsCpuLimited() const {
          Bottleneck::kCpu;
 }
 
+Duration RequestScheduler::GetBufferTime() const {
+  return ingress_.GetPortTime(ComputePayloadWork(services_, services_.options.port_buffer_bytes));
+}
+
 Duration RequestScheduler::ComputeSpread() const {
-  // The network's delay includes the queue at this port, which spreads no arrivals.
-  const Duration buffer_time =
-      ingress_.GetPortTime(ComputePayloadWork(services_, services_.options.port_buffer_bytes));
   return std::max(history_.GetLowSpread(), sample_.GetSpread()) +
-         std::max(
-             Scale(network_deviation_, kGatherTuning.requests.network_spread_factor) - buffer_time,
-             Duration::zero()) +
+         std::max(Scale(network_deviation_, kGatherTuning.requests.network_spread_factor) -
+                      GetBufferTime(),
+                  Duration::zero()) +
          writer_.GetUploadTime() / 2;
 }
 
@@ -87,10 +93,12 @@ double RequestScheduler::ComputeWindowSize() const {
                           2 * options.socket_buffer_bytes);
 }
 
-// Paced grants are outstanding for a round trip even if no handler takes any time. The other shards
-// need room for their announcements.
+// Paced grants are outstanding for the network's delay even if no handler takes any time. The other
+// shards need room for their announcements.
 double RequestScheduler::ComputeWindowRoom() const {
-  return ComputeWindowSize() + ConvertToBytes(ingress_.GetRtt().GetBase()) -
+  const Duration delay =
+      std::max(ingress_.GetRtt().GetBase(), history_.GetArrivalDelay().GetMean() - GetBufferTime());
+  return ComputeWindowSize() + ConvertToBytes(delay) -
          (ingress_.GetReservedWork() + ComputeReplyWork(services_, 0) * CountUngranted())
              .wire_bytes;
 }
@@ -135,16 +143,21 @@ uint32_t RequestScheduler::DivideBudget(double wire_bytes, size_t reply_count) c
       std::clamp<double>(wire_bytes / reply_count - header_size, 0, kMaxReplyBytes));
 }
 
-void RequestScheduler::SendFirstRequests(Duration network_deviation) {
+void RequestScheduler::Start(Duration network_deviation, Duration batch_time) {
+  min_release_time_ = services_.now + 2 * batch_time +
+                      Scale(request_.timeout, kGatherTuning.requests.max_wait_share);
   network_deviation_ = network_deviation;
+  // These grants are large enough to make a second one rare.
+  initial_grant_size_ = static_cast<uint32_t>(std::min<double>(
+      2 * history_.GetReplySize().Get(2), DivideBudget(ComputeWindowSize() / 2, GetSampleSize())));
+}
+
+void RequestScheduler::SendFirstRequests() {
   const double socket_room = ingress_.GetSocketPacer().ComputeRoom();
   const double port_room =
       ComputeWindowSize() - (ingress_.GetReservedWork().wire_bytes + ingress_.GetChargedSize());
   const double room = std::min(port_room, socket_room);
   const LogAverage& size = history_.GetReplySize();
-  // These grants are large enough to make a second one rare.
-  initial_grant_size_ = static_cast<uint32_t>(
-      std::min<double>(2 * size.Get(2), DivideBudget(ComputeWindowSize() / 2, GetSampleSize())));
   // Small grants to the sample would each need a second one, from a loop that is already behind.
   if (socket_room < EstimateGrantWork(ComputeGrantSize()).wire_bytes * GetSampleSize() &&
       IsSizeKnown())
@@ -192,15 +205,15 @@ void RequestScheduler::GrantImmediately(size_t count, uint32_t granted_size) {
 Time RequestScheduler::ComputeReleaseTime() const {
   if (table_.GetCount(ShardState::kHeld) == 0) return kNever;
   const Duration timeout = request_.timeout;
+  const bool has_slow_handlers = IsSlowHandler(history_.GetHandlerTime().GetMean());
+  // The separate grants would take more of the lead's time than the early requests save.
+  if (IsCpuLimited() && !has_slow_handlers) return kNever;
   // A grant in a request takes effect only when the handler ends, which a busy port cannot afford.
-  const bool needs_early_release =
-      history_.HasOutliers() ||
-      (IsPortBusy() && IsSlowHandler(history_.GetHandlerTime().GetMean()));
+  const bool needs_early_release = history_.HasOutliers() || (IsPortBusy() && has_slow_handlers);
   const Duration hold_time =
       needs_early_release ? Duration::zero()
                           : timeout - 2 * history_.GetTailHandlerTime().value_or(timeout / 3);
-  return request_.deadline - timeout +
-         std::max(hold_time, Scale(timeout, kGatherTuning.requests.max_wait_share));
+  return std::max(request_.deadline - timeout + hold_time, min_release_time_);
 }
 
 void RequestScheduler::ReleaseHeldRequests() {
@@ -231,7 +244,8 @@ Time RequestScheduler::GetNextGrantTime() const {
   return time;
 }
 
-bool RequestScheduler::GrantNext(ServiceClass service_class) {
+bool RequestScheduler::GrantNext(ServiceClass service_class,
+                                 std::span<RequestScheduler* const> followers) {
   if (table_.GetCount(ShardState::kRetrying) > 0) return GrantRetry(service_class);
   ReplyGrant grant{ComputeGrantSize(), service_class};
   // On a slow CPU the awaited replies wait in the socket, not at the port, and a small grant would
@@ -242,10 +256,12 @@ bool RequestScheduler::GrantNext(ServiceClass service_class) {
       return true;
     }
     grant.size = std::min(grant.size, ComputeSmallGrantSize());
+    followers = {};
   }
-  // Until the size is known, every reply may use its whole grant.
-  const PortWork work =
-      IsSizeKnown() ? EstimateGrantWork(grant.size) : ComputeReplyWork(services_, grant.size);
+  const PortWork own_work = ComputeReservation(grant.size);
+  PortWork work = own_work;
+  for (const RequestScheduler* follower : followers)
+    work += follower->ComputeReservation(follower->ComputeGrantSize());
   // The handlers smooth a burst of requests, so one Poll can keep the port busy until the next.
   const Duration lookahead = std::min(ComputeSpread(), services_.GetWakeUpAllowance());
   const size_t count = CountFrameShards(work, lookahead);
@@ -255,7 +271,16 @@ bool RequestScheduler::GrantNext(ServiceClass service_class) {
       ingress_.TryReserve(work * count + spare_work, service_class, lookahead);
   if (!port_delay) return false;
   ingress_.ReleaseReservation(spare_work, /*has_arrived=*/false);
-  GrantShards(count, grant, work, *port_delay);
+  grant.is_direct =
+      !followers.empty() &&
+      table_.GetSize() <= (followers.size() + 1) * kGatherTuning.batches.max_direct_sends;
+  GrantShards(count, grant, own_work, *port_delay);
+  for (RequestScheduler* follower : followers) {
+    const uint32_t size = follower->ComputeGrantSize();
+    follower->GrantShards(
+        count, {.size = size, .service_class = service_class, .is_direct = grant.is_direct},
+        follower->ComputeReservation(size), *port_delay);
+  }
   return true;
 }
 
@@ -328,9 +353,14 @@ void RequestScheduler::RecordAnnouncement(const Shard& shard, uint64_t size,
                                           Duration handler_time) {
   max_reply_size_ = std::max(max_reply_size_, size);
   max_handler_time_ = std::max(max_handler_time_, handler_time);
+  short_call_count_ += shard.handler_time <= kGatherTuning.batches.max_handler_time;
   sample_.AddHandlerTime(shard.start_time, handler_time);
   // Only large replies announce themselves without a grant, so those would bias the sample.
   if (shard.state == ShardState::kUngranted) return;
+  if (shard.request_count == 1) {
+    history_.GetArrivalDelay().AddSample(
+        std::max(shard.lateness - services_.socket_delay, Duration::zero()));
+  }
   sample_.AddSize(size, ComputeReplyWork(services_, size));
 }
 
@@ -345,10 +375,12 @@ void RequestScheduler::UpdateHistory() {
   const double outlier_size = std::max<double>(
       mean_size * std::max(kGatherTuning.history.outlier_factor, table_.GetSize() / 8.0),
       kGatherTuning.history.outlier_factor * services_.options.mtu);
-  history_.AddGather({.mean_reply_size = mean_size,
-                      .has_outlier = max_reply_size_ > outlier_size,
-                      .spread = sample_.GetSpread(),
-                      .max_handler_time = max_handler_time_});
+  history_.AddGather(
+      {.mean_reply_size = mean_size,
+       .has_outlier = max_reply_size_ > outlier_size,
+       .spread = sample_.GetSpread(),
+       .max_handler_time = max_handler_time_,
+       .short_call_share = 1.0 * short_call_count_ / sample_.GetHandlerTimes().GetCount()});
 }
 
 }  // namespace coflow

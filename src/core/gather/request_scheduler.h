@@ -25,10 +25,13 @@ namespace coflow {
 class RequestScheduler {
  public:
   RequestScheduler(Ports& ports, const GatherRequest& request, ShardTable& table,
-                   RequestWriter& writer, ServiceHistory& history);
+                   RequestWriter& writer, ServiceHistory& history, HostId first_host);
 
-  // `network_deviation` is the mean deviation of the network's delay.
-  void SendFirstRequests(Duration network_deviation);
+  // `network_deviation` is the mean deviation of the network's delay. `batch_time` is the port time
+  // of the gather's batch, or zero if it is alone.
+  void Start(Duration network_deviation, Duration batch_time);
+  // Sends the requests that need no time slot. A member of a batch sends none.
+  void SendFirstRequests();
   // The time at which to call ReleaseHeldRequests, or kNever.
   [[nodiscard]] Time ComputeReleaseTime() const;
   void ReleaseHeldRequests();
@@ -36,8 +39,14 @@ class RequestScheduler {
 
   // The time from which GrantNext has something to do, or kNever.
   [[nodiscard]] Time GetNextGrantTime() const;
-  // Takes one time slot at the ingress port. Returns false if the port has no room.
-  bool GrantNext(ServiceClass service_class);
+  // Takes one time slot at the ingress port. Returns false if the port has no room. If it requests
+  // shards with full grants, so do the `followers`, for each of which CanFollow must hold.
+  bool GrantNext(ServiceClass service_class, std::span<RequestScheduler* const> followers);
+  // Whether the next requests are those that another member of the batch sends next.
+  [[nodiscard]] bool CanFollow(const RequestScheduler& leader) const {
+    return next_index_ == leader.next_index_ && table_.GetCount(ShardState::kHeld) > 0 &&
+           table_.GetCount(ShardState::kHeld) == leader.table_.GetCount(ShardState::kHeld);
+  }
 
   // Call before the shard's state changes.
   void RecordAnnouncement(const Shard& shard, uint64_t size, Duration handler_time);
@@ -79,12 +88,16 @@ class RequestScheduler {
   [[nodiscard]] uint32_t ComputeSmallGrantSize() const;
   // The expected work of one reply's first `granted_size` bytes.
   [[nodiscard]] PortWork EstimateGrantWork(uint32_t granted_size) const;
+  // The same, but until the size is known, a reply may use its whole grant.
+  [[nodiscard]] PortWork ComputeReservation(uint32_t granted_size) const;
   [[nodiscard]] uint32_t GetDatagramCapacity() const {
     return services_.GetMaxPlaintextSize() - kMaxReplyHeaderBytes;
   }
 
   // The port's planned work, as a multiple of that of a busy port.
   [[nodiscard]] double ComputePortLoad() const;
+  // The network's delay includes up to this much queueing at this port, which spreads no arrivals.
+  [[nodiscard]] Duration GetBufferTime() const;
   // The time over which replies arrive if they are requested together.
   [[nodiscard]] Duration ComputeSpread() const;
   // The wire bytes of such replies that the port can take.
@@ -123,10 +136,12 @@ class RequestScheduler {
   std::vector<Shard*> retries_;      // Includes shards that have left kRetrying since.
   uint32_t initial_grant_size_ = 0;  // For each reply, until the size is known.
   Duration network_deviation_{};
+  Time min_release_time_;
   Time ungranted_ready_time_;  // When most replies to the released requests will be ready.
   // Until these times, grants wait for the sample, and for room in the window.
   Time sample_wait_end_;
   std::optional<Time> window_wait_end_;
+  uint32_t short_call_count_ = 0;
   uint64_t max_reply_size_ = 0;
   Duration max_handler_time_{};
 };

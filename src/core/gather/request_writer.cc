@@ -65,9 +65,9 @@ void RequestWriter::SetDelays(const DelayModel& delays, Duration ack_delay) {
   body_.ack_delay_us = ack_delay / 1us;
 }
 
-size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
-  size_t count = std::min(targets.size(), relay_group_size_);
-  for (size_t index = 0; index < count; ++index) {
+size_t RequestWriter::CountGroup(std::span<const CallTarget> targets, size_t group_size) const {
+  size_t count = std::min(targets.size(), group_size);
+  for (size_t index = 0; index < count && count > 1; ++index) {
     if (selector_.NeedsDirectFrames(targets[index].host)) count = std::max<size_t>(index, 1);
   }
   while (count < std::min(targets.size(), max_target_count_) &&
@@ -132,11 +132,12 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
   const bool is_shared = !has_body || request_.requests.size() == 1;
   (has_body ? services_.metrics.requests_sent : services_.metrics.grants_sent) += shards.size();
   last_grant_ = grant;
+  const size_t group_size = grant.is_direct && upload_time_ == 0s ? 1 : relay_group_size_;
   targets_.clear();
   for (const Shard* shard : shards) targets_.push_back({shard->host, shard->index});
   RequestFrame frame = MakeFrame(grant);
   for (std::span rest(targets_); !rest.empty(); rest = rest.subspan(frame.targets.size())) {
-    frame.targets.assign(rest.data(), rest.data() + (is_shared ? CountGroup(rest) : 1));
+    frame.targets.assign(rest.data(), rest.data() + (is_shared ? CountGroup(rest, group_size) : 1));
     if (has_body) AddBody(frame);
     const HostId relay = SendFrame(frame);
     const bool keeps_fields = has_body && CanAcknowledge(relay);
@@ -199,7 +200,8 @@ void RequestWriter::SendStatus(std::span<const CallTarget> targets, Status statu
   GatherStatusFrame frame = MakeStatusFrame(status);
   for (; !targets.empty(); targets = targets.subspan(frame.targets.size())) {
     // A few unfinished hosts are likely the slow ones, which make bad relays.
-    const size_t count = targets.size() > relay_group_size_ ? CountGroup(targets) : 1;
+    const size_t count =
+        targets.size() > relay_group_size_ ? CountGroup(targets, relay_group_size_) : 1;
     frame.targets.assign(targets.data(), targets.data() + count);
     transmitter_.Post(ChooseRelay(frame.targets), frame);
   }

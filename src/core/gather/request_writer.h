@@ -11,6 +11,7 @@ struct ReplyGrant {
   uint32_t size = 0;
   ServiceClass service_class = ServiceClass::kDeadline;
   uint32_t min_announced_size = 0;
+  bool is_direct = false;  // The requests use no relays, unless their payload spans datagrams.
 };
 
 class RequestWriter {
@@ -51,7 +52,7 @@ class RequestWriter {
 
  private:
   // How many of `targets`, from the first on, can share a frame.
-  [[nodiscard]] size_t CountGroup(std::span<const CallTarget> targets) const;
+  [[nodiscard]] size_t CountGroup(std::span<const CallTarget> targets, size_t group_size) const;
   HostId ChooseRelay(const TargetList& targets);
   [[nodiscard]] RequestFrame MakeFrame(const ReplyGrant& grant) const;
   [[nodiscard]] GatherStatusFrame MakeStatusFrame(Status status) const;

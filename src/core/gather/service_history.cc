@@ -30,6 +30,8 @@ void ServiceHistory::AddGather(const GatherSummary& summary) {
   spread_ns_.AddSample(static_cast<double>(summary.spread.count()));
   outlier_share_ +=
       ((summary.has_outlier ? 1 : 0) - outlier_share_) / kGatherTuning.history.gather_window;
+  short_call_share_ +=
+      (summary.short_call_share - short_call_share_) / kGatherTuning.history.gather_window;
   const Duration tail_time = tail_handler_time_.value_or(Duration::zero());
   tail_handler_time_ = std::max(summary.max_handler_time,
                                 tail_time - tail_time / (2 * kGatherTuning.history.gather_window));

@@ -51,6 +51,7 @@ struct GatherSummary {
   bool has_outlier = false;  // One reply was a large part of all the bytes.
   Duration spread{};         // See ReplySample::GetSpread.
   Duration max_handler_time{};
+  double short_call_share = 0;  // See GatherTuning::Batches::max_handler_time.
 };
 
 class ServiceHistory {
@@ -62,9 +63,13 @@ class ServiceHistory {
   // A spread of the replies in time that most gathers exceed.
   [[nodiscard]] Duration GetLowSpread() const;
   [[nodiscard]] bool HasOutliers() const;
+  // Most of its calls cost a host less than their datagrams and wake-ups do.
+  [[nodiscard]] bool HasShortCalls() const { return short_call_share_ > 0.5; }
   // How long the slowest handler of a recent gather took.
   [[nodiscard]] std::optional<Duration> GetTailHandlerTime() const { return tail_handler_time_; }
   LatencyEstimator& GetHandlerTime() { return handler_time_; }
+  // What the network and the other hosts add to a reply before it reaches the lead's socket.
+  LatencyEstimator& GetArrivalDelay() { return arrival_delay_; }
   QueueTimeAverage& GetQueueTime() { return queue_time_; }
   FailoverBudget& GetFailoverBudget() { return failover_budget_; }
 
@@ -72,10 +77,12 @@ class ServiceHistory {
   QueueTimeAverage queue_time_;
   FailoverBudget failover_budget_;
   LatencyEstimator handler_time_;
+  LatencyEstimator arrival_delay_;
   std::optional<Duration> tail_handler_time_;
   LogAverage reply_size_{1100};
   LogAverage spread_ns_{1};
   double outlier_share_ = 0;
+  double short_call_share_ = 0;
 };
 
 }  // namespace coflow

@@ -1,5 +1,6 @@
 #include "core/peer/coalescer.h"
 
+#include "core/environment.h"
 #include "wire/datagram_parts.h"
 
 namespace coflow {
@@ -38,9 +39,30 @@ MutableBytes Coalescer::AddPart(HostId peer, uint8_t queue, size_t size, size_t 
   return space;
 }
 
+// Without one send for all of them, the first datagram wakes the peer before the others have left.
+// Requests use little of a link, so they can afford more padding than replies.
+void Coalescer::PadDatagrams(Datagram& first) {
+  constexpr uint32_t kControlPaddingDivisor = 3;
+  constexpr uint32_t kPayloadPaddingDivisor = 64;
+  uint32_t size = first.size;
+  for (uint32_t next = first.next_datagram; next != 0; next = datagrams_[next].next_datagram)
+    size = std::max(size, datagrams_[next].size);
+  for (Datagram* datagram = &first; datagram->next_datagram != 0;
+       datagram = &datagrams_[datagram->next_datagram]) {
+    const uint32_t divisor =
+        datagram->queue == kControlQueue ? kControlPaddingDivisor : kPayloadPaddingDivisor;
+    // Only a peer that takes several parts knows padding.
+    if (datagram->first_part != datagram->last_part && size <= datagram->max_size &&
+        size - datagram->size <= size / divisor) {
+      datagram->padding_size = size - std::exchange(datagram->size, size);
+    }
+  }
+}
+
 void Coalescer::Drain(absl::FunctionRef<void(const Datagram&)> visit) {
-  for (const Datagram& first : datagrams_) {
+  for (Datagram& first : datagrams_) {
     if (!first.is_first) continue;
+    if (first.next_datagram != 0) PadDatagrams(first);
     open_datagrams_[first.peer] = 0;
     visit(first);
     for (uint32_t next = first.next_datagram; next != 0; next = datagrams_[next].next_datagram)
@@ -52,6 +74,7 @@ void Coalescer::Drain(absl::FunctionRef<void(const Datagram&)> visit) {
 }
 
 void Coalescer::WriteDatagram(const Datagram& datagram, std::byte* output) const {
+  output = std::fill_n(output, datagram.padding_size, kPartPadding);
   for (uint32_t index = datagram.first_part;; index = parts_[index].next_part) {
     const Part& part = parts_[index];
     const bool is_last = index == datagram.last_part;

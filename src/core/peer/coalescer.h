@@ -21,7 +21,8 @@ class Coalescer {
     HostId peer = kUnknownHost;
     uint8_t queue = 0;
     uint32_t size = 0;
-    uint32_t max_size = 0;  // The largest that any of its parts has asked for.
+    uint32_t padding_size = 0;  // Of `size`.
+    uint32_t max_size = 0;      // The largest that any of its parts has asked for.
     uint32_t first_part = 0;
     uint32_t last_part = 0;
     uint32_t next_datagram = 0;  // For the same peer, or 0.
@@ -42,7 +43,7 @@ class Coalescer {
   // datagram's own. A `max_size` of 0 starts a new datagram. Requires HasRoom.
   MutableBytes AddPart(HostId peer, uint8_t queue, size_t size, size_t max_size);
   // Visits and removes all datagrams. Those of one peer are adjacent and in their order, so that
-  // they can share a segmentation offload call.
+  // they can share a segmentation offload call. That needs equal sizes, so they may get padding.
   void Drain(absl::FunctionRef<void(const Datagram&)> visit);
   // For `visit`: writes the `size` bytes of `datagram`.
   void WriteDatagram(const Datagram& datagram, std::byte* output) const;
@@ -56,6 +57,8 @@ class Coalescer {
     uint32_t size = 0;
     uint32_t next_part = 0;  // Of the same datagram.
   };
+
+  void PadDatagrams(Datagram& first);
 
   std::vector<std::byte> bytes_;
   size_t used_size_ = 0;

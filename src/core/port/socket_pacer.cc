@@ -25,8 +25,8 @@ double SocketPacer::ComputeRoom() const {
 }
 
 void SocketPacer::Update(PortWork arrived, PortWork reserved) {
-  period_bytes_ += arrived.wire_bytes;
-  if (period_bytes_ >= services_.options.socket_buffer_bytes) {
+  // The busy time does not yet include the iteration that has read `arrived`.
+  if (arrived.datagram_count > 0 && period_bytes_ >= services_.options.socket_buffer_bytes) {
     // An unsaturated loop has small batches, so it can read at least this fast.
     const Duration busy_time =
         services_.busy_time - std::exchange(period_start_, services_.busy_time);
@@ -34,6 +34,7 @@ void SocketPacer::Update(PortWork arrived, PortWork reserved) {
         8.0 * std::exchange(period_bytes_, 0) * 1us / std::max<Duration>(busy_time, 1us);
     unsaturated_mbps_ = std::max(mbps, kPortTuning.ingress.initial_read_mbps);
   }
+  period_bytes_ += arrived.wire_bytes;
   if (reserved.wire_bytes == 0) {
     idle_time_ = Time();
     return;

@@ -1,0 +1,41 @@
+# Batches of requests
+
+**Problem.** A hand-written TLS program carried 10 to 20 times as many gathers of 2 KB replies, because all that it has for a peer shares one send. Datagrams could [already be shared](event-loop-cost.md),
+but every gather's requests left at once, in an order and through relays of its own. So each gather woke every shard, at 40 to 65 µs for a flow.
+
+Real figures are from embedded nodes as processes of one VM, with two CPUs for the aggregator and four for the shards, and a timeout of 50 ms. Compilers kept the load average at 60 to 130, so ratios under 1.3 are ties.
+
+## When to hold
+
+The runs are of `data_path_bench` with 200 shards of 2 KB, at 1,000 gathers a second, with shedding switched off. Without batches the capacity there is 184.
+
+| Rule | On time, % | Gathers in a batch |
+|---|---|---|
+| The gap is half of the time for which the oldest batch is overdue; a gather is answered at 75% of its shards | 6 | 5.7 |
+| Three quarters of that time | 28 | 7.8 |
+| Half of it, answered at 95% | 55 | 8.4 |
+| **Until no batch is overdue, as in Nagle's algorithm; answered at 97%** | 91 | 7.9 |
+
+I expected the proportional gap to be better, since it keeps two batches in flight. But it sends a small batch whenever only one is in flight, and so keeps the shards saturated. Their slowest replies then take three times as long as the median.
+The last row also has the changes below.
+
+On a path with jitter, a batch is overdue without any queue. A hold then only trades latency for CPU time. So it is limited to a fifth of the slack, and needs an earlier gather within that time.
+
+## What else a batch needed
+
+| Change | Evidence |
+|---|---|
+| The members request each host in the same Poll | The port serves gathers one after another, and its window can hold less than one gather of 20 KB replies |
+| Only the link's time limits a batch of under 8 | `CpuMeter` had measured the cost without batches, and so allowed none: 142 of 700 gathers joined one |
+| Held requests are not released without a grant during the batch's own port time, nor by a lead whose CPU is the limit | Preempted handlers looked slow, and 73% of the requests needed a second grant. Afterwards 0.6% did |
+| The reply window covers the mean delay of the network, not only the base round trip | Otherwise queues at the shards fill it, and the lead falls back to small grants. The simulator's `aggregator` with jitter is unchanged |
+| The datagrams for one peer are padded to equal sizes, and so leave in one segmented send | A control datagram holds four requests. Not measured apart |
+| No relays, if that takes at most 100 sends for each member | At 300 gathers a second, p99 fell from 31 to 18 ms. A retry no longer overtakes a slow relay, which had counted as 200 to 340 losses |
+| Only services whose handlers mostly take under 200 µs | With saturated workers, a hold hid calls from their plans, and two tests of the shedder failed |
+
+Requests stay within 1,280 bytes a datagram. Larger ones would need a test of the path MTU between every relay and its targets, and would gain nothing at an MTU of 1,500.
+My first padding byte was the tag of `doctor`'s probes, so the runtime dropped those datagrams, and the simulator did not.
+
+## Limits
+
+Only gathers with the same set of hosts share a batch. Replicas that take turns form one set for each turn, but gathers to random subsets never do.
