@@ -1,7 +1,6 @@
 #include "grpc_bridge/shard_bridge.h"
 
-#include <grpcpp/create_channel.h>
-#include <grpcpp/security/credentials.h>
+#include <absl/strings/escaping.h>
 
 #include <future>
 
@@ -13,80 +12,22 @@
 namespace coflow {
 namespace {
 
-constexpr int kReconnectIntervalMs = 100;
-constexpr int kConnectTimeoutMs = 2000;
-// A call that waits for a connection notices its cancellation after this long.
-constexpr auto kConnectionPollInterval = std::chrono::milliseconds(20);
-constexpr size_t kMaxStatusBytes = 64 << 10;
-// The most that gRPC accepts. Beyond its limit, it fails every call of the connection.
-constexpr int kMaxTrailerBytes = 16 << 20;
-// A server does the same beyond its limit on a call's headers. The default is 8 KiB, of which this
-// leaves 2 KiB for the headers that gRPC and the bridge add.
-constexpr size_t kMaxSharedHeaderBytes = 6 << 10;
-constexpr size_t kHeaderOverheadBytes = 32;  // RFC 9113, section 6.5.2.
+constexpr auto kRegistrationPollInterval = std::chrono::milliseconds(20);
 
-std::shared_ptr<grpc::Channel> CreateBackendChannel(const ShardBridgeOptions& options) {
-  grpc::ChannelArguments arguments;
-  // A larger response becomes RESOURCE_EXHAUSTED, as it does for any gRPC client.
-  arguments.SetMaxReceiveMessageSize(kMaxReplyBytes);
-  arguments.SetInt(GRPC_ARG_MAX_METADATA_SIZE, kMaxTrailerBytes);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectIntervalMs);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectIntervalMs);
-  // Despite its name, this one is the timeout of a connection attempt.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kConnectTimeoutMs);
-  // A fixed window replaces the bandwidth probe, whose pings wake both ends after a call.
-  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
-  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kMaxReplyBytes);
-  // The node cancels a call at its deadline, and gRPC's own timer would wake another thread. The
-  // server still gets the deadline.
-  arguments.SetInt(GRPC_ARG_ENABLE_DEADLINE_CHECKS, options.ignores_cancellation ? 1 : 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);  // No two channels share a connection.
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  // Without a service config, gRPC repeats only a call that the server has never seen, as after a
-  // GOAWAY. The gather's lead owns every other retry.
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 1);
-  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
-  return grpc::CreateCustomChannel(options.backend, grpc::InsecureChannelCredentials(), arguments);
-}
-
-Result<> AddCallMetadata(const Request& request, grpc::ClientContext& context) {
+Result<> AddCallMetadata(const Request& request, Metadata& metadata) {
   for (const auto& [key, value] : request.GetMetadata()) {
     if (!IsForwardedKey(key)) continue;
     if (auto valid = ValidateGrpcMetadata(key, value); !valid) return valid;
-    context.AddMetadata(key, value);
+    metadata.emplace_back(key, key.ends_with("-bin") ? absl::Base64Escape(value) : value);
   }
-  context.AddMetadata("coflow-shard-id", std::to_string(request.GetShardId()));
-  if (!request.GetVersion().empty()) context.AddMetadata("coflow-version", request.GetVersion());
-  context.AddMetadata("coflow-caller-uid", std::to_string(request.GetCallerUid()));
-  context.AddMetadata("coflow-id", std::to_string(request.GetCoflowId()));
+  metadata.emplace_back("coflow-shard-id", std::to_string(request.GetShardId()));
+  if (!request.GetVersion().empty()) metadata.emplace_back("coflow-version", request.GetVersion());
+  metadata.emplace_back("coflow-caller-uid", std::to_string(request.GetCallerUid()));
+  metadata.emplace_back("coflow-id", std::to_string(request.GetCoflowId()));
   return {};
 }
 
-// An upper bound. Some servers count a binary value in base64.
-size_t CountHeaderBytes(const Request& request, std::string_view method) {
-  size_t byte_count = method.size();
-  for (const auto& [key, value] : request.GetMetadata()) {
-    const size_t value_size = key.ends_with("-bin") ? (value.size() + 2) / 3 * 4 : value.size();
-    byte_count += key.size() + value_size + kHeaderOverheadBytes;
-  }
-  return byte_count;
-}
-
 }  // namespace
-
-struct ShardBridge::BackendCall {
-  BackendCall(std::shared_ptr<void> token, Request request)
-      : counter_token(std::move(token)), request(std::move(request)) {}
-
-  std::shared_ptr<void> counter_token;
-  const Request request;
-  std::string method;
-  grpc::ClientContext context;
-  std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
-  grpc::ByteBuffer response;
-  grpc::Status status;
-};
 
 Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
                                                          ShardBridgeOptions options) {
@@ -96,11 +37,9 @@ Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
     if (result) result = ValidateMethod(method);
   }
   if (!result) return tl::unexpected(result.error());
-  auto bridge = std::make_unique<ShardBridge>(client, std::move(options));
-  if (bridge->channel_->GetState(false) >= GRPC_CHANNEL_TRANSIENT_FAILURE) {
-    return MakeError(ErrorCode::kInvalidArgument, "backend must be a gRPC target, got {:?}",
-                     bridge->options_.backend);
-  }
+  auto backend = BackendTarget::Parse(options.backend).and_then(BackendPool::Create);
+  if (!backend) return tl::unexpected(backend.error());
+  auto bridge = std::make_unique<ShardBridge>(client, std::move(options), std::move(*backend));
   const ServeOptions status_options{.allowed_uids = bridge->options_.serve.allowed_uids,
                                     .allow_all_users = bridge->options_.serve.allow_all_users};
   const auto answer_fetch = [&encoder = bridge->status_encoder_](const Request& request) {
@@ -110,8 +49,9 @@ Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
       .map([&] { return std::move(bridge); });
 }
 
-ShardBridge::ShardBridge(Client& client, ShardBridgeOptions options)
-    : client_(client), options_(std::move(options)), channel_(CreateBackendChannel(options_)) {}
+ShardBridge::ShardBridge(Client& client, ShardBridgeOptions options,
+                         std::unique_ptr<BackendPool> backend)
+    : client_(client), options_(std::move(options)), backend_(std::move(backend)) {}
 
 ShardBridge::~ShardBridge() {
   client_.StopServing(options_.service);
@@ -121,12 +61,12 @@ ShardBridge::~ShardBridge() {
 }
 
 Result<> ShardBridge::UpdateRegistration() {
-  // The other states are those of a reconnection, as after a server's limit on a connection's age.
-  const grpc_connectivity_state state = channel_->GetState(/*try_to_connect=*/true);
+  backend_->ExpireCalls();
+  const BackendState state = backend_->GetState();
   // Without shards, a new registration would get the calls by host.
   const bool has_given_up_shards =
       serve_request_.has_shard_ids && serve_request_.options.shard_ids.empty();
-  if (state == GRPC_CHANNEL_READY && !is_serving_ && !registration_.valid() &&
+  if (state == BackendState::kReachable && !is_serving_ && !registration_.valid() &&
       !has_given_up_shards) {
     const auto registered = std::make_shared<std::promise<Result<>>>();
     registration_ = registered->get_future();
@@ -137,12 +77,12 @@ Result<> ShardBridge::UpdateRegistration() {
   }
   if (registration_.valid()) {
     // The daemon may be down, and the caller must go on handling signals.
-    if (registration_.wait_for(kConnectionPollInterval) != std::future_status::ready) return {};
+    if (registration_.wait_for(kRegistrationPollInterval) != std::future_status::ready) return {};
     if (auto served = registration_.get(); !served) return served;
     is_serving_ = true;
     LogEvent(spdlog::level::info, "serving",
              fmt::format("service {} calls backend {}", options_.service, options_.backend));
-  } else if (state == GRPC_CHANNEL_TRANSIENT_FAILURE && is_serving_) {
+  } else if (state == BackendState::kUnreachable && is_serving_) {
     RetireService();
     is_serving_ = false;
     LogEvent(spdlog::level::warn, "backend_unreachable",
@@ -171,48 +111,22 @@ void ShardBridge::RetireService() {
 }
 
 void ShardBridge::StartCall(const Request& request) {
-  const auto call = std::make_shared<BackendCall>(calls_.AddCall(), request);
-  if (!call->counter_token)
-    return request.Decline({ErrorCode::kUnavailable, "the bridge has stopped"});
-  const Result<std::string> method =
-      AddCallMetadata(request, call->context).and_then([&] { return GetMethod(request); });
+  std::shared_ptr<void> counter_token = calls_.AddCall();
+  if (!counter_token) return request.Decline({ErrorCode::kUnavailable, "the bridge has stopped"});
+  const auto call = std::make_shared<BackendPool::Call>();
+  Result<std::string> method =
+      AddCallMetadata(request, call->request.metadata).and_then([&] { return GetMethod(request); });
   if (!method) return request.Fail(method.error());
-  call->method = *method;
-  SendCallOnceConnected(call);
-}
-
-// gRPC's UNAVAILABLE does not show whether the server has run a call, so the node must retain it.
-// A call that this function has never passed to gRPC can run once the server is back.
-void ShardBridge::SendCallOnceConnected(const std::shared_ptr<BackendCall>& call) {
-  const Request& request = call->request;
-  const grpc_connectivity_state state = channel_->GetState(/*try_to_connect=*/true);
-  if (state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING) {
-    return channel_->NotifyOnStateChange(
-        state, std::chrono::system_clock::now() + kConnectionPollInterval, loop_.GetQueue(),
-        MakeTag([this, call](bool /*has_changed*/) {
-          if (!call->request.IsCancelled()) SendCallOnceConnected(call);
-        }));
-  }
-  if (state != GRPC_CHANNEL_READY) {
-    return request.Decline(status_encoder_.EncodeStatus(
-        {grpc::UNAVAILABLE, "the shard's bridge cannot connect to its --backend"},
-        request.GetCallerUid(), request.GetDeadline()));
-  }
-  call->context.set_deadline(
-      std::chrono::system_clock::now() +
-      (options_.ignores_cancellation ? kMaxGatherTimeout : request.GetDeadline() - Clock::now()));
-  const std::string_view payload = request.GetPayload();
-  const grpc::Slice slice(payload.data(), payload.size());
-  // A call that may fail its connection gets one of its own, which its context keeps.
-  const bool is_isolated = CountHeaderBytes(request, call->method) > kMaxSharedHeaderBytes;
-  grpc::GenericStub stub(is_isolated ? CreateBackendChannel(options_) : channel_);
-  call->reader = stub.PrepareUnaryCall(&call->context, call->method, {&slice, 1}, loop_.GetQueue());
-  call->reader->StartCall();
-  call->reader->Finish(&call->response, &call->status,
-                       MakeTag([this, call](bool /*is_ok*/) { AnswerCall(*call); }));
+  call->request.method = std::move(*method);
+  call->request.message = request.GetPayload();
+  call->request.deadline =
+      options_.ignores_cancellation ? Clock::now() + kMaxGatherTimeout : request.GetDeadline();
+  call->on_result = [this, counter_token = std::move(counter_token),
+                     request](const BackendResult& result) { AnswerCall(request, result); };
+  backend_->StartCall(call);
   if (options_.ignores_cancellation) return;
-  request.AddCancelCallback([weak_call = std::weak_ptr(call)] {
-    if (const auto running_call = weak_call.lock()) running_call->context.TryCancel();
+  request.AddCancelCallback([this, weak_call = std::weak_ptr(call)] {
+    if (const auto running_call = weak_call.lock()) backend_->CancelCall(running_call);
   });
 }
 
@@ -225,21 +139,12 @@ Result<std::string> ShardBridge::GetMethod(const Request& request) const {
                    method);
 }
 
-void ShardBridge::AnswerCall(BackendCall& call) {
-  const auto response = std::make_shared<grpc::Slice>();
-  if (call.status.ok()) call.status = call.response.DumpToSingleSlice(response.get());
-  if (const size_t size = call.status.error_message().size() + call.status.error_details().size();
-      size > kMaxStatusBytes) {
-    call.status = {grpc::RESOURCE_EXHAUSTED,
-                   fmt::format("the server's status {} has {} bytes; the limit is {}",
-                               static_cast<int>(call.status.error_code()), size, kMaxStatusBytes)};
-  }
-  if (!call.status.ok()) {
-    return call.request.Fail(status_encoder_.EncodeStatus(call.status, call.request.GetCallerUid(),
-                                                          call.request.GetDeadline()));
-  }
-  call.request.Reply(
-      Buffer::Borrow(std::as_bytes(std::span(response->begin(), response->size())), response));
+// The node retains the error of a call that may have run. Another can run once the server is back.
+void ShardBridge::AnswerCall(const Request& request, const BackendResult& result) {
+  if (result.status.ok()) return request.Reply(result.message);
+  Error error =
+      status_encoder_.EncodeStatus(result.status, request.GetCallerUid(), request.GetDeadline());
+  result.is_unprocessed ? request.Decline(std::move(error)) : request.Fail(std::move(error));
 }
 
 }  // namespace coflow

@@ -1,21 +1,19 @@
 // The bridge at a shard: a coflow service whose handler calls a gRPC server, the backend.
 #pragma once
 
-#include <grpcpp/generic/generic_stub.h>
-
 #include <future>
 
 #include "base/gather_requests.h"
 #include "coflow/client.h"
+#include "grpc_bridge/backend_pool.h"
 #include "grpc_bridge/call_counter.h"
-#include "grpc_bridge/completion_loop.h"
 #include "grpc_bridge/status_codec.h"
 
 namespace coflow {
 
 struct ShardBridgeOptions {
   std::string service;
-  std::string backend;               // A gRPC target.
+  std::string backend;               // See BackendTarget.
   std::vector<std::string> methods;  // The methods that callers may use; all if it is empty.
   ServeOptions serve;                // `concurrency` is the number of the backend's workers.
   // gRPC does not report when the handler of a cancelled or expired call returns. Without
@@ -28,7 +26,7 @@ struct ShardBridgeOptions {
 class ShardBridge {
  public:
   static Result<std::unique_ptr<ShardBridge>> Create(Client& client, ShardBridgeOptions options);
-  ShardBridge(Client& client, ShardBridgeOptions options);
+  ShardBridge(Client& client, ShardBridgeOptions options, std::unique_ptr<BackendPool> backend);
   // Unregisters the service, and waits until the running calls are answered.
   ~ShardBridge();
 
@@ -40,13 +38,10 @@ class ShardBridge {
   Result<> ApplyServiceUpdate(const ServiceUpdate& update);
 
  private:
-  struct BackendCall;
-
   void RetireService();
   void StartCall(const Request& request);
-  void SendCallOnceConnected(const std::shared_ptr<BackendCall>& call);
   Result<std::string> GetMethod(const Request& request) const;
-  void AnswerCall(BackendCall& call);
+  void AnswerCall(const Request& request, const BackendResult& result);
 
   Client& client_;
   const ShardBridgeOptions options_;
@@ -55,8 +50,7 @@ class ShardBridge {
   bool is_serving_ = false;
   StatusEncoder status_encoder_;
   CallCounter calls_;
-  const std::shared_ptr<grpc::Channel> channel_;
-  CompletionLoop loop_;
+  const std::unique_ptr<BackendPool> backend_;
 };
 
 }  // namespace coflow

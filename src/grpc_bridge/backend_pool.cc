@@ -1,0 +1,179 @@
+#include "grpc_bridge/backend_pool.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+
+namespace coflow {
+namespace {
+
+constexpr Duration kBackendReconnectInterval = std::chrono::milliseconds(100);
+constexpr int kMaxBackendAttemptCount = 4;
+constexpr Duration kBackendConnectTimeout = std::chrono::seconds(2);
+
+bool WatchDescriptor(const ipc::Descriptor& epoll, int operation, int descriptor, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  return epoll_ctl(epoll.Get(), operation, descriptor, &event) == 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BackendPool>> BackendPool::Create(BackendTarget target) {
+  ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  ipc::Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
+  if (!epoll.IsOpen() || !stop_event.IsOpen() ||
+      !WatchDescriptor(epoll, EPOLL_CTL_ADD, stop_event.Get(), EPOLLIN))
+    return ipc::MakeSystemError(errno, "cannot create an event loop");
+  return std::make_unique<BackendPool>(std::move(target), std::move(epoll), std::move(stop_event));
+}
+
+BackendPool::BackendPool(BackendTarget target, ipc::Descriptor epoll, ipc::Descriptor stop_event)
+    : target_(std::move(target)),
+      epoll_(std::move(epoll)),
+      stop_event_(std::move(stop_event)),
+      reader_([this] { RunReader(); }),
+      connector_([this] { RunConnector(); }) {}
+
+BackendPool::~BackendPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  connection_needed_.notify_one();
+  ipc::SignalEvent(stop_event_.Get());
+  connector_.join();
+  reader_.join();
+}
+
+void BackendPool::StartCall(std::shared_ptr<Call> call) {
+  std::unique_lock lock(mutex_);
+  waiting_calls_.push_back(std::move(call));
+  DispatchCalls(std::move(lock));
+}
+
+void BackendPool::CancelCall(const std::shared_ptr<Call>& call) {
+  const grpc::Status status(grpc::CANCELLED, "the call was cancelled");
+  std::unique_lock lock(mutex_);
+  const auto slot =
+      std::ranges::find_if(slots_, [&](const auto& entry) { return entry.second.call == call; });
+  if (slot != slots_.end()) {
+    slot->second.connection->CancelCall(status);
+    UpdateSlot(slot->first);
+  } else if (std::erase(waiting_calls_, call) > 0) {
+    results_.emplace_back(call, BackendResult{status});
+  }
+  DispatchCalls(std::move(lock));
+}
+
+void BackendPool::ExpireCalls() {
+  std::unique_lock lock(mutex_);
+  const Time now = Clock::now();
+  for (auto position = slots_.begin(); position != slots_.end();) {
+    const auto& [socket, slot] = *position++;
+    if (!slot.call || now < slot.call->request.deadline) continue;
+    slot.connection->CancelCall({grpc::DEADLINE_EXCEEDED, "the call's deadline has passed"});
+    UpdateSlot(socket);
+  }
+  DispatchCalls(std::move(lock));
+}
+
+bool BackendPool::HasUsableConnection() const {
+  return std::ranges::any_of(
+      slots_, [](const auto& entry) { return entry.second.connection->AcceptsCalls(); });
+}
+
+void BackendPool::AddConnection(std::unique_ptr<BackendConnection> connection) {
+  const int socket = connection->GetSocket();
+  if (!WatchDescriptor(epoll_, EPOLL_CTL_ADD, socket, EPOLLIN)) return;
+  slots_[socket].connection = std::move(connection);
+  idle_sockets_.push_back(socket);
+}
+
+void BackendPool::UpdateSlot(int socket) {
+  Slot& slot = slots_.at(socket);
+  BackendConnection& connection = *slot.connection;
+  if (std::optional<BackendResult> result = connection.TakeResult()) {
+    std::shared_ptr<Call> call = std::exchange(slot.call, nullptr);
+    idle_sockets_.push_back(socket);
+    if (result->is_unprocessed && call->attempt_count < kMaxBackendAttemptCount) {
+      waiting_calls_.push_front(std::move(call));
+    } else {
+      results_.emplace_back(std::move(call), std::move(*result));
+    }
+  }
+  if (!connection.AcceptsCalls()) connection_needed_.notify_one();
+  if (!connection.AcceptsCalls() && !slot.call) {
+    std::erase(idle_sockets_, socket);
+    slots_.erase(socket);
+  } else if (std::exchange(slot.has_write_interest, connection.HasOutput()) !=
+             connection.HasOutput()) {
+    WatchDescriptor(epoll_, EPOLL_CTL_MOD, socket,
+                    connection.HasOutput() ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  }
+}
+
+void BackendPool::DispatchCalls(std::unique_lock<std::mutex> lock) {
+  while (!waiting_calls_.empty() && !idle_sockets_.empty()) {
+    const int socket = idle_sockets_.back();
+    idle_sockets_.pop_back();
+    Slot& slot = slots_.at(socket);
+    slot.call = std::move(waiting_calls_.front());
+    waiting_calls_.pop_front();
+    ++slot.call->attempt_count;
+    slot.connection->StartCall(slot.call->request);
+    UpdateSlot(socket);
+  }
+  for (; !waiting_calls_.empty() && state_ == BackendState::kUnreachable;
+       waiting_calls_.pop_front()) {
+    results_.emplace_back(
+        std::move(waiting_calls_.front()),
+        BackendResult{
+            .status = {grpc::UNAVAILABLE, "the shard's bridge cannot connect to its --backend"},
+            .is_unprocessed = true});
+  }
+  if (!waiting_calls_.empty()) connection_needed_.notify_one();
+  auto results = std::exchange(results_, {});
+  lock.unlock();
+  for (auto& [call, result] : results) call->on_result(std::move(result));
+}
+
+void BackendPool::RunReader() {
+  std::array<epoll_event, 64> events;
+  while (true) {
+    const int event_count = epoll_wait(epoll_.Get(), events.data(), events.size(), -1);
+    std::unique_lock lock(mutex_);
+    if (is_stopping_) return;
+    for (int index = 0; index < event_count; ++index) {
+      const auto slot = slots_.find(events[index].data.fd);
+      if (slot == slots_.end()) continue;
+      slot->second.connection->HandleSocketEvents();
+      UpdateSlot(slot->first);
+    }
+    DispatchCalls(std::move(lock));
+  }
+}
+
+// Attempts follow each other at once only while they succeed and calls wait.
+void BackendPool::RunConnector() {
+  bool has_failed = false;
+  for (Time retry_time;;) {
+    std::unique_lock lock(mutex_);
+    connection_needed_.wait(
+        lock, [&] { return is_stopping_ || !waiting_calls_.empty() || !HasUsableConnection(); });
+    connection_needed_.wait_until(
+        lock, retry_time, [&] { return is_stopping_ || (!has_failed && !waiting_calls_.empty()); });
+    if (is_stopping_) return;
+    lock.unlock();
+    auto connection = BackendConnection::Open(target_, Clock::now() + kBackendConnectTimeout);
+    has_failed = !connection;
+    retry_time = Clock::now() + kBackendReconnectInterval;
+    lock.lock();
+    if (connection) AddConnection(std::move(*connection));
+    state_ = HasUsableConnection() ? BackendState::kReachable : BackendState::kUnreachable;
+    DispatchCalls(std::move(lock));
+  }
+}
+
+}  // namespace coflow

@@ -1,0 +1,65 @@
+#include "grpc_bridge/backend_target.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+namespace coflow {
+namespace {
+
+Result<ipc::Descriptor> ConnectTcpSocket(const SocketAddress& address, Time deadline) {
+  ipc::Descriptor connection(
+      socket(address.GetFamily(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  int error_number = 0;
+  if (!connection.IsOpen() ||
+      connect(connection.Get(), address.GetSockaddr(), address.GetSize()) != 0)
+    error_number = errno;
+  if (error_number == EINPROGRESS) {
+    error_number = ETIMEDOUT;
+    socklen_t size = sizeof error_number;
+    if (ipc::WaitForSocket(connection.Get(), POLLOUT, deadline))
+      getsockopt(connection.Get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  }
+  if (error_number != 0)
+    return ipc::MakeSystemError(error_number, "cannot connect to " + FormatAddress(address));
+  const int is_enabled = 1;
+  setsockopt(connection.Get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
+  return connection;
+}
+
+}  // namespace
+
+Result<BackendTarget> BackendTarget::Parse(std::string_view text) {
+  const auto remove_prefix = [rest = text](std::string_view prefix) {
+    return rest.starts_with(prefix) ? rest.substr(prefix.size()) : std::string_view();
+  };
+  BackendTarget target;
+  target.socket_path_ = remove_prefix(text.starts_with("unix:///") ? "unix://" : "unix:");
+  Result<> parsed;
+  if (!target.socket_path_.empty()) {
+    parsed = ipc::MakeSocketAddress(target.socket_path_).map([](const sockaddr_un& /*address*/) {});
+  } else {
+    target.authority_ = text.starts_with("dns:///") ? remove_prefix("dns:///") : text;
+    parsed = ParseEndpoint(target.authority_).map([&](Endpoint endpoint) {
+      target.endpoint_ = std::move(endpoint);
+    });
+  }
+  if (parsed) return target;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "backend must be HOST:PORT or unix:PATH, got {:?}: {}", text,
+                   parsed.error().message);
+}
+
+Result<ipc::Descriptor> BackendTarget::Connect(Time deadline) const {
+  if (!socket_path_.empty()) return ipc::ConnectSocket(socket_path_, deadline - Clock::now());
+  const auto addresses = ResolveAllInFamily(endpoint_, AF_UNSPEC);
+  if (!addresses) return tl::unexpected(addresses.error());
+  Result<ipc::Descriptor> connection;
+  for (const SocketAddress& address : *addresses) {
+    connection = ConnectTcpSocket(address, deadline);
+    if (connection) break;
+  }
+  return connection;
+}
+
+}  // namespace coflow
