@@ -23,16 +23,20 @@ bool WatchDescriptor(const ipc::Descriptor& epoll, int operation, int descriptor
 Result<std::unique_ptr<BackendPool>> BackendPool::Create(BackendTarget target) {
   ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   ipc::Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
-  if (!epoll.IsOpen() || !stop_event.IsOpen() ||
+  ipc::Descriptor state_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!epoll.IsOpen() || !stop_event.IsOpen() || !state_event.IsOpen() ||
       !WatchDescriptor(epoll, EPOLL_CTL_ADD, stop_event.Get(), EPOLLIN))
     return ipc::MakeSystemError(errno, "cannot create an event loop");
-  return std::make_unique<BackendPool>(std::move(target), std::move(epoll), std::move(stop_event));
+  return std::make_unique<BackendPool>(std::move(target), std::move(epoll), std::move(stop_event),
+                                       std::move(state_event));
 }
 
-BackendPool::BackendPool(BackendTarget target, ipc::Descriptor epoll, ipc::Descriptor stop_event)
+BackendPool::BackendPool(BackendTarget target, ipc::Descriptor epoll, ipc::Descriptor stop_event,
+                         ipc::Descriptor state_event)
     : target_(std::move(target)),
       epoll_(std::move(epoll)),
       stop_event_(std::move(stop_event)),
+      state_event_(std::move(state_event)),
       reader_([this] { RunReader(); }),
       connector_([this] { RunConnector(); }) {}
 
@@ -171,7 +175,9 @@ void BackendPool::RunConnector() {
     retry_time = Clock::now() + kBackendReconnectInterval;
     lock.lock();
     if (connection) AddConnection(std::move(*connection));
-    state_ = HasUsableConnection() ? BackendState::kReachable : BackendState::kUnreachable;
+    const auto state =
+        HasUsableConnection() ? BackendState::kReachable : BackendState::kUnreachable;
+    if (state_.exchange(state) != state) ipc::SignalEvent(state_event_.Get());
     DispatchCalls(std::move(lock));
   }
 }

@@ -32,7 +32,8 @@ class BackendPool {
   };
 
   static Result<std::unique_ptr<BackendPool>> Create(BackendTarget target);
-  BackendPool(BackendTarget target, ipc::Descriptor epoll, ipc::Descriptor stop_event);
+  BackendPool(BackendTarget target, ipc::Descriptor epoll, ipc::Descriptor stop_event,
+              ipc::Descriptor state_event);
   // Unfinished calls get no result.
   ~BackendPool();
 
@@ -43,6 +44,8 @@ class BackendPool {
   // Ends the running calls whose deadline has passed. Call it periodically.
   void ExpireCalls();
   [[nodiscard]] BackendState GetState() const { return state_; }
+  // An eventfd that is signalled when the state changes.
+  [[nodiscard]] int GetStateDescriptor() const { return state_event_.Get(); }
 
  private:
   struct Slot {
@@ -64,6 +67,7 @@ class BackendPool {
   const BackendTarget target_;
   const ipc::Descriptor epoll_;
   const ipc::Descriptor stop_event_;
+  const ipc::Descriptor state_event_;
   std::atomic<BackendState> state_ = BackendState::kUnknown;
 
   std::mutex mutex_;

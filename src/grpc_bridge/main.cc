@@ -17,8 +17,7 @@ namespace coflow {
 namespace {
 
 constexpr int kBridgeUsageExitCode = 2;
-// How often the backend's connection is checked. Until then, a failed call fails over by itself.
-constexpr int kBackendCheckIntervalMs = 50;
+constexpr int kShardPollIntervalMs = 50;
 
 struct BridgeOptions {
   ShardBridgeOptions shard;
@@ -97,8 +96,9 @@ Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard, ServiceUpdate
       if (updated.error().code != ErrorCode::kUnavailable) return updated;
       LogEvent(spdlog::level::warn, "registration_failed", updated.error().message);
     }
-    std::array events{pollfd{signal_descriptor, POLLIN}, pollfd{updates.GetDescriptor(), POLLIN}};
-    poll(events.data(), events.size(), shard ? kBackendCheckIntervalMs : -1);
+    std::array events{pollfd{signal_descriptor, POLLIN}, pollfd{updates.GetDescriptor(), POLLIN},
+                      pollfd{shard ? shard->GetDescriptor() : -1, POLLIN}};
+    poll(events.data(), events.size(), shard && shard->NeedsPolling() ? kShardPollIntervalMs : -1);
     if (events[0].revents != 0) return {};
     if (events[1].revents != 0 && shard != nullptr) ApplyServiceUpdates(updates, *shard);
   }

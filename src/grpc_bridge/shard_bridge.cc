@@ -62,6 +62,7 @@ ShardBridge::~ShardBridge() {
 
 Result<> ShardBridge::UpdateRegistration() {
   backend_->ExpireCalls();
+  ipc::ClearEvent(GetDescriptor());
   const BackendState state = backend_->GetState();
   // Without shards, a new registration would get the calls by host.
   const bool has_given_up_shards =
@@ -82,7 +83,8 @@ Result<> ShardBridge::UpdateRegistration() {
     is_serving_ = true;
     LogEvent(spdlog::level::info, "serving",
              fmt::format("service {} calls backend {}", options_.service, options_.backend));
-  } else if (state == BackendState::kUnreachable && is_serving_) {
+  }
+  if (state == BackendState::kUnreachable && is_serving_) {
     RetireService();
     is_serving_ = false;
     LogEvent(spdlog::level::warn, "backend_unreachable",

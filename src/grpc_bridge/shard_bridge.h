@@ -31,9 +31,11 @@ class ShardBridge {
   ~ShardBridge();
 
   // Registers the service if the backend has become reachable, or unregisters it if a connection
-  // attempt has failed, so that calls go to other replicas. Call it periodically. After an error
-  // the next call tries again.
+  // attempt has failed, so that calls go to other replicas. After an error the next call tries
+  // again. Call it when the descriptor is readable, and periodically while NeedsPolling holds.
   Result<> UpdateRegistration();
+  [[nodiscard]] int GetDescriptor() const { return backend_->GetStateDescriptor(); }
+  [[nodiscard]] bool NeedsPolling() const { return !is_serving_ || options_.ignores_cancellation; }
   // Changes the current registration, if there is one, and all later ones.
   Result<> ApplyServiceUpdate(const ServiceUpdate& update);
 

@@ -548,6 +548,30 @@ def test_oversized_status_fails_only_its_own_call(deployment: Deployment) -> Non
     assert read_stream(stream)[0][0].reply == b"query"
 
 
+@pytest.mark.parametrize("compression", [grpc.Compression.Gzip, grpc.Compression.Deflate])
+def test_compressed_response_arrives_decompressed(deployment: Deployment, compression: Any) -> None:
+    def repeat_request(request: bytes, context: Any) -> bytes:
+        context.set_compression(compression)
+        return request * 10**6
+
+    deployment.backends[1].handler = repeat_request
+    assert deployment.gather([[1]], request=b"ab")[0][0].reply == b"ab" * 10**6
+    error = deployment.gather([[1]], request=b"123456789")[0][0].error
+    assert error.code == Code.RESOURCE_EXHAUSTED.value[0]
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "localhost", "dns:///localhost"])
+def test_backend_is_reached_over_tcp(deployment: Deployment, address: str) -> None:
+    deployment.backends[1].stop()
+    server = grpc.server(concurrent.futures.ThreadPoolExecutor(2), [deployment.backends[1]])
+    deployment.backends[1].target = f"{address}:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    deployment.start_shard(1)
+    assert deployment.gather([[1]], request=b"query")[0][0].reply == b"query"
+    server.stop(None).wait()
+    deployment.wait_for_log(1, "backend_unreachable")
+
+
 def test_oversized_metadata_fails_only_its_own_call(deployment: Deployment, lead: Any) -> None:
     handler = deployment.backends[1].handler = BlockingHandler()
     stream = deployment.start_gather([[1]], request=b"query")
