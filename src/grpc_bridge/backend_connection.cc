@@ -42,7 +42,8 @@ struct BackendConnection::Callbacks {
                           const uint8_t* name, size_t name_size, const uint8_t* value,
                           size_t value_size, uint8_t /*flags*/, void* connection) {
     if (BackendConnection* self = FindCall(connection, frame->hd.stream_id))
-      self->response_.AddHeader(MakeText(name, name_size), MakeText(value, value_size));
+      self->response_.AddHeader(MakeText(name, name_size),
+                                self->input_filter_.RestoreValue(MakeText(value, value_size)));
     return 0;
   }
 
@@ -70,13 +71,9 @@ struct BackendConnection::Callbacks {
   static int HandleSentFrame(nghttp2_session* /*session*/, const nghttp2_frame* frame,
                              void* connection) {
     if (frame->hd.type != NGHTTP2_GOAWAY) return 0;
-    const uint32_t code = frame->goaway.error_code;
     static_cast<BackendConnection*>(connection)
-        ->Fail({code == NGHTTP2_COMPRESSION_ERROR
-                    ? grpc::Status(grpc::RESOURCE_EXHAUSTED,
-                                   "a header of the server exceeds 64 KiB or is malformed")
-                    : grpc::Status(grpc::INTERNAL, fmt::format("the server's frames caused {}",
-                                                               nghttp2_http2_strerror(code)))});
+        ->Fail({{grpc::INTERNAL, fmt::format("the server's frames caused {}",
+                                             nghttp2_http2_strerror(frame->goaway.error_code))}});
     return 0;
   }
 
@@ -186,7 +183,12 @@ void BackendConnection::HandleSocketEvents() {
   std::array<uint8_t, kSocketBatchBytes> input;
   const ssize_t size = recv(socket_.Get(), input.data(), input.size(), 0);
   if (size == 0 || (size < 0 && errno != EAGAIN)) return Fail(MakeClosedResult());
-  const ssize_t code = size > 0 ? nghttp2_session_mem_recv(session_, input.data(), size) : 0;
+  std::string frames;
+  if (!input_filter_.FilterBytes(MakeText(input.data(), std::max<ssize_t>(size, 0)), frames))
+    return Fail({{grpc::RESOURCE_EXHAUSTED, "the server's headers exceed 16 MiB"}});
+  const ssize_t code = nghttp2_session_mem_recv(
+      session_, reinterpret_cast<const uint8_t*>(frames.data()), frames.size());
+  input_filter_.ClearValues();
   if (code < 0) return Fail({{grpc::INTERNAL, nghttp2_strerror(static_cast<int>(code))}});
   WriteOutput();
 }

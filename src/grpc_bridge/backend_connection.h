@@ -9,6 +9,7 @@
 
 #include "grpc_bridge/backend_call.h"
 #include "grpc_bridge/backend_target.h"
+#include "grpc_bridge/large_value_filter.h"
 
 namespace coflow {
 
@@ -51,6 +52,7 @@ class BackendConnection {
   const ipc::Descriptor socket_;
   const std::string authority_;
   nghttp2_session* session_ = nullptr;
+  LargeValueFilter input_filter_;
   std::string output_;
   bool has_settings_ = false;
   bool has_failed_ = false;

@@ -538,6 +538,22 @@ def test_many_long_statuses_wait_for_their_fetch(
     assert fetched.error is None and bytes(fetched.payload).endswith(message.encode())
 
 
+@pytest.mark.parametrize(
+    "message, details", [("é" * 32_768, b""), ("", os.urandom(65_536))], ids="ab"
+)
+def test_largest_status_arrives_exactly(
+    deployment: Deployment, message: str, details: bytes
+) -> None:
+    deployment.backends[1].handler = make_failing_handler(Code.ABORTED, message, details, [])
+    for _ in range(2):
+        error = deployment.gather([[1]])[0][0].error
+        assert (error.code, error.message, error.details) == (
+            Code.ABORTED.value[0],
+            message,
+            details,
+        )
+
+
 def test_oversized_status_fails_only_its_own_call(deployment: Deployment) -> None:
     handler = deployment.backends[1].handler = BlockingHandler()
     stream = deployment.start_gather([[1]], request=b"query")
