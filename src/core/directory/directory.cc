@@ -10,6 +10,7 @@ constexpr Duration kSearchTimeout = 200ms;
 // Hosts that start together would otherwise wait for each other's load.
 constexpr int kMaxLoadAttemptCount = 4;
 constexpr Duration kLoadRetryDelay = 25ms;
+constexpr size_t kRepeatedDifferenceCount = 4;
 constexpr size_t kDirectoryPageBytes = 32 << 10;
 constexpr BucketSet kAllBuckets = ~BucketSet{0};
 
@@ -158,17 +159,22 @@ void Directory::CorrectPeer(HostId peer, const RecordVersion& version) {
 }
 
 // While changes are frequent, some are always on their way. Those that were missed also differ in
-// the previous comparison: in that with the same peer, if no other has them.
+// the last few comparisons, or in the last few with the same peer if no other has them.
 BucketSet Directory::SelectMissedBuckets(HostId peer, BucketSet buckets) {
-  BucketSet missed_buckets = pusher_.IsBatching() ? 0 : buckets;
-  for (const auto& [host, earlier_buckets] : comparisons_) {
-    if (host == peer || host == comparisons_.back().first)
-      missed_buckets |= buckets & earlier_buckets;
-  }
-  std::erase_if(comparisons_, [peer](const auto& item) { return item.first == peer; });
-  if (comparisons_.size() == 2 * kRingCount) comparisons_.erase(comparisons_.begin());
-  comparisons_.emplace_back(peer, buckets);
-  return missed_buckets;
+  if (comparisons_.size() > kRepeatedDifferenceCount * kRingCount) comparisons_.pop_back();
+  comparisons_.emplace_front(peer, buckets);
+  if (!pusher_.IsBatching()) return buckets;
+  const auto intersect_last = [this](std::optional<HostId> only_peer) {
+    BucketSet common_buckets = kAllBuckets;
+    size_t count = 0;
+    for (const auto& [host, differing_buckets] : comparisons_) {
+      if (only_peer.value_or(host) != host) continue;
+      common_buckets &= differing_buckets;
+      if (++count == kRepeatedDifferenceCount) return common_buckets;
+    }
+    return BucketSet{0};
+  };
+  return intersect_last(std::nullopt) | intersect_last(peer);
 }
 
 // A peer without a live record may have been cut off, and then both lack much.

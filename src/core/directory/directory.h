@@ -108,8 +108,8 @@ class Directory {
   int load_attempt_count_ = 0;
   size_t inactive_peer_count_ = 0;
   size_t heartbeat_count_ = 0;
-  // The buckets that differed from the last digests of a few peers; the newest last.
-  std::vector<std::pair<HostId, BucketSet>> comparisons_;
+  // The buckets that differed from the last digests, with their sources; the newest first.
+  std::deque<std::pair<HostId, BucketSet>> comparisons_;
   std::function<void()> on_loaded_;
   Timer load_timer_{services_.timers, [this] { ContinueLoad(); }};
   Timer heartbeat_timer_{services_.timers, [this] { SendHeartbeat(); }};

@@ -70,8 +70,12 @@ bool RecordPusher::IsBatching() const {
 }
 
 void RecordPusher::ScheduleBatch() {
-  if (!timer_.IsSet())
-    timer_.Set(std::max(services_.now, full_credit_time_ - kBurstBatchCount * kPushInterval));
+  if (timer_.IsSet()) return;
+  const Time credit_time = full_credit_time_ - kBurstBatchCount * kPushInterval;
+  if (credit_time <= services_.now) return timer_.Set(services_.now);
+  // All hosts use up their credit at the same time. Without the random delay they would then send
+  // in step, and a change would wait for a whole interval at each of them.
+  timer_.Set(credit_time + Duration(services_.random() % kPushInterval.count()));
 }
 
 void RecordPusher::SendBatch() {
