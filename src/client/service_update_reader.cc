@@ -88,7 +88,7 @@ std::vector<Result<ServiceUpdate>> ServiceUpdateReader::ReadUpdates() {
     updates.emplace_back(ipc::MakeSystemError(errno, "cannot read --updates"));
     line_.clear();
   }
-  if (size <= 0) input_ = {};
+  if (size <= 0) input_ = ipc::Descriptor();
   for (const char character : size > 0 ? std::string_view(buffer.data(), size) : "\n") {
     if (character != '\n') {
       if (line_.size() <= kMaxUpdateLineBytes) line_ += character;
