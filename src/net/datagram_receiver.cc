@@ -12,6 +12,7 @@ namespace {
 // cache line keeps the buffers' first lines in different cache sets.
 constexpr size_t kBufferBytes = DatagramReceiver::kMaxMessageBytes + 64;
 constexpr Duration kVersionWarningInterval = std::chrono::seconds(60);
+constexpr Duration kKeyEvictionInterval = std::chrono::minutes(5);
 constexpr size_t kLargeMessageCount = 3;
 
 template <typename T>
@@ -71,6 +72,10 @@ bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler) {
 
   if (has_pending_config_) ApplyPendingConfig();
   const Time now = Clock::now();
+  if (now >= next_eviction_time_) {
+    next_eviction_time_ = now + kKeyEvictionInterval;
+    opener_.EvictIdleKeys();
+  }
   wall_clock_offset_.reset();
   size_t byte_count = 0;
   for (int index = 0; index < count; ++index) {

@@ -62,6 +62,7 @@ class DatagramReceiver {
   std::unique_ptr<std::byte[]> buffers_;
   std::array<mmsghdr, kMessageCount> headers_{};
   std::array<MessageStorage, kMessageCount> storage_{};
+  Time next_eviction_time_;
   std::optional<Duration> wall_clock_offset_;  // Of the current batch.
 
   std::mutex mutex_;

@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 namespace coflow {
 namespace {
@@ -117,6 +118,13 @@ void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_memb
   for (size_t host = 0; host < peers_.size(); ++host) peers_[host].is_member = is_member[host];
 }
 
+void EnvelopeOpener::EvictIdleKeys() {
+  for (auto next = joiners_.begin(); next != joiners_.end();) {
+    if (const auto entry = next++; std::exchange(entry->second.is_idle, true))
+      joiners_.erase(entry);
+  }
+}
+
 std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::byte* output) {
   if (datagram.size() < kEnvelopeBytes) return std::nullopt;
   const Origin origin = ReadOrigin(datagram);
@@ -158,6 +166,7 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
     peer->key_id = key_id;
     peer->epoch = epoch;
   }
+  if (!is_member) peer->is_idle = false;
   return OpenedEnvelope{origin.host, origin.boot_id, counter, {output, body.size()}};
 }
 

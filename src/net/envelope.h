@@ -77,6 +77,8 @@ class EnvelopeOpener {
   void Configure(Keyring keyring, const std::vector<bool>& is_member,
                  HostId first_joiner_id = kUnknownHost);
   void SetHost(HostId host) { host_ = host; }
+  // Frees the keys of the joiners that have sent nothing since the previous call.
+  void EvictIdleKeys();
   // Decrypts to `output`, which may be overwritten even on failure, or in place if that is null.
   std::optional<OpenedEnvelope> Open(MutableBytes datagram, std::byte* output = nullptr);
 
@@ -97,6 +99,7 @@ class EnvelopeOpener {
     uint32_t epoch = 0;
     uint8_t key_id = 0;
     bool is_member = false;
+    bool is_idle = false;
   };
 
   HostId host_;

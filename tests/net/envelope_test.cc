@@ -44,6 +44,33 @@ class EnvelopeTest : public ::testing::Test {
   EnvelopeOpener opener{kDestination};
 };
 
+TEST_F(EnvelopeTest, AcceptsJoinersAndFreesTheirIdleKeys) {
+  EnvelopeSealer first(100, kBootId, kKey);
+  EnvelopeSealer second(101, kBootId, kKey);
+  EnvelopeSealer unlisted(99, kBootId, kKey);
+  opener.Configure({{kKey}}, {true}, /*first_joiner_id=*/100);
+  EXPECT_FALSE(IsAccepted(SealDatagram(unlisted)));
+  EXPECT_TRUE(IsAccepted(SealDatagram(second)));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(IsAccepted(SealDatagram(first)));
+    opener.EvictIdleKeys();
+  }
+  EXPECT_TRUE(IsAccepted(SealDatagram(first)));
+  EXPECT_EQ(opener.GetDerivationCount(), 2);
+  EXPECT_TRUE(IsAccepted(SealDatagram(second)));
+  EXPECT_EQ(opener.GetDerivationCount(), 3);
+}
+
+TEST_F(EnvelopeTest, CountersContinueWhenAJoinerReturnsToAnIdentity) {
+  std::set<Datagram> headers;
+  for (const HostId host : {40'000, 40'001, 40'000}) {
+    sealer.SetIdentity(host, kBootId);
+    Datagram datagram = SealDatagram(sealer);
+    datagram.resize(kEnvelopeHeaderBytes);
+    EXPECT_TRUE(headers.insert(datagram).second);
+  }
+}
+
 TEST_F(EnvelopeTest, RoundTripsEverySize) {
   for (size_t size = 0; size <= 1500; ++size) {
     Datagram datagram = SealDatagram(sealer, size);

@@ -98,7 +98,7 @@ class Directory {
   RecordPusher pusher_{services_, store_, transport_};
   RecordPuller puller_;
   HostTable table_{services_, peers_, store_, rings_, pusher_};
-  OwnRecord own_record_{services_, store_, rings_, pusher_, table_};
+  OwnRecord own_record_{services_, rings_, pusher_, table_};
   SilenceDetector detector_{services_, peers_, store_, rings_,
                             [this](HostId host) { SuspectHost(host); }};
   IdAllocator id_allocator_{services_, store_};

@@ -8,13 +8,9 @@ namespace coflow {
 
 class OwnRecord {
  public:
-  OwnRecord(NodeServices& services, RecordStore& store, const GossipRings& rings,
-            RecordPusher& pusher, HostTable& table)
-      : services_(services),
-        store_(store),
-        pusher_(pusher),
-        table_(table),
-        tracker_(services, rings, pusher) {}
+  OwnRecord(NodeServices& services, const GossipRings& rings, RecordPusher& pusher,
+            HostTable& table)
+      : services_(services), pusher_(pusher), table_(table), tracker_(services, rings, pusher) {}
 
   // These change the record only for the next Store.
   Result<> SetRegistration(uint64_t id, ShardRegistration registration);
@@ -42,7 +38,6 @@ class OwnRecord {
   [[nodiscard]] bool MustYieldId(const RecordVersion& version, const HostRecord& rival) const;
 
   NodeServices& services_;
-  RecordStore& store_;
   RecordPusher& pusher_;
   HostTable& table_;
   PublicationTracker tracker_;
