@@ -31,8 +31,8 @@ class DatagramReceiver {
   void SetConfig(std::shared_ptr<const ReceiverConfig> config);
   // Makes one system call, for 1 to kMessageCount messages. Returns true if it emptied the socket.
   bool ReceiveBatch(size_t max_count, Link::Handler handler);
-  // Passes on the replies that still lack datagrams. It must follow the last ReceiveBatch.
-  void FlushReplies(Link::Handler handler) { merger_.Flush(handler); }
+  // It holds the replies that still lack datagrams, until the caller flushes it.
+  ReplyMerger& GetMerger() { return merger_; }
   [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
   void AddCounters(LinkCounters& counters) const;
   void ListHotState(CacheLineList& list) const {

@@ -82,21 +82,23 @@ bool IoThreads::ScheduleTask(int operation, int descriptor, uint64_t task) {
   return epoll_ctl(epoll_descriptor_, operation, descriptor, &event) == 0;
 }
 
-uint64_t IoThreads::TakeTask(bool should_wait) const {
+uint64_t IoThreads::TakeTask(int timeout_ms) const {
   epoll_event event{.data = {.u64 = kNoTask}};
-  epoll_wait(epoll_descriptor_, &event, 1, should_wait ? -1 : 0);
+  epoll_wait(epoll_descriptor_, &event, 1, timeout_ms);
   return event.data.u64;
 }
 
 void IoThreads::RunThread() {
   for (uint64_t task = kNoTask; task != kStopTask;) {
     const bool has_sent = TrySendNextBatch();
-    task = TakeTask(/*should_wait=*/false);
+    FlushOverdueReplies();
+    task = TakeTask(/*timeout_ms=*/0);
     if (task < partitions_.size()) {
       if (ReadPartition(task) > kMaxTaskDelay) ActivateThread();
     } else if (task == kNoTask && !has_sent && !TryPark()) {
       is_idle_ = true;
-      task = TakeTask(/*should_wait=*/sent_count_ == submitted_count_);
+      const int timeout_ms = HasOpenReplies() ? 1 : -1;
+      task = TakeTask(sent_count_ == submitted_count_ ? timeout_ms : 0);
       is_idle_ = false;
       // This wait was for the wake-up, and shows no lack of threads.
       if (task < partitions_.size()) ReadPartition(task);
@@ -127,9 +129,57 @@ void IoThreads::ActivateThread() {
 
 void IoThreads::RunWaitingTask() {
   if (active_count_ < thread_count_ || is_idle_) return;
-  const uint64_t task = TakeTask(/*should_wait=*/false);
+  const uint64_t task = TakeTask(/*timeout_ms=*/0);
   if (task < partitions_.size()) ReadPartition(task);
-  if (task == kSendTask) FinishSends();
+  // The last thread may have begun to wait meanwhile, without a timeout for the open replies.
+  if (task != kNoTask && is_idle_) ScheduleTask(EPOLL_CTL_MOD, ready_descriptor_, kSendTask);
+}
+
+bool IoThreads::HasOpenReplies() const {
+  return std::ranges::any_of(partitions_, [](const Partition& partition) {
+    return partition.flush_time.load() != kNever;
+  });
+}
+
+void IoThreads::FlushOverdueReplies() {
+  const Time now = Clock::now();
+  for (Partition& partition : partitions_) {
+    if (partition.flush_time.load() > now) continue;
+    if (const std::unique_lock lock(partition.mutex, std::try_to_lock); lock)
+      PushDatagrams(partition, now);
+  }
+}
+
+void IoThreads::AppendDatagram(Partition& partition, const ReceivedDatagram& datagram) {
+  partition.batch.Append(datagram);
+  if (partition.batch.IsFull()) received_.Push(partition.batch);
+}
+
+void IoThreads::PushDatagrams(Partition& partition, Time now) {
+  partition.flush_time = partition.receiver.GetMerger().FlushOverdue(
+      now, [&](const ReceivedDatagram& datagram) { AppendDatagram(partition, datagram); });
+  received_.Push(partition.batch);
+}
+
+// The limit is either all threads together, or one partition, which only one of them can read.
+Duration IoThreads::TakeExcessBusyTime(Duration loop_time) {
+  constexpr Duration kMaxLag = std::chrono::milliseconds(2);
+  Duration total_time{};
+  Duration excess_time{};
+  for (Partition& partition : partitions_) {
+    const Duration time(partition.busy_ns.Get());
+    total_time += time;
+    excess_time = std::max(excess_time, time - partition.counted_time - loop_time);
+  }
+  const Duration mean_time = (total_time + Duration(send_busy_ns_.Get())) / thread_count_;
+  excess_time = std::max(excess_time, mean_time - counted_time_ - loop_time);
+  const auto count_time = [&](Duration& counted_time, Duration time) {
+    counted_time = std::min(counted_time + loop_time + excess_time, time + kMaxLag);
+  };
+  for (Partition& partition : partitions_)
+    count_time(partition.counted_time, Duration(partition.busy_ns.Get()));
+  count_time(counted_time_, mean_time);
+  return excess_time;
 }
 
 Duration IoThreads::ReadPartition(size_t index) {
@@ -140,14 +190,14 @@ Duration IoThreads::ReadPartition(size_t index) {
     const std::lock_guard lock(partition.mutex);
     const auto append = [&](const ReceivedDatagram& datagram) {
       first_arrival = std::min(first_arrival, datagram.arrival);
-      partition.batch.Append(datagram);
-      if (partition.batch.IsFull()) received_.Push(partition.batch);
+      AppendDatagram(partition, datagram);
     };
     for (int call = 0; call < kReceiveCallsPerTask; ++call) {
       if (partition.receiver.ReceiveBatch(DatagramReceiver::kMessageCount, append)) break;
     }
-    partition.receiver.FlushReplies(append);
-    received_.Push(partition.batch);
+    const Time end_time = Clock::now();
+    PushDatagrams(partition, end_time);
+    partition.busy_ns.Add((end_time - start_time).count());
   }
   if (received_.IsFull()) {
     partition.is_paused = true;
@@ -175,7 +225,9 @@ bool IoThreads::Deliver(Time end_time, size_t max_count, Link::Handler handler) 
 
 bool IoThreads::SendNextBatch() {
   if (sent_count_ == submitted_count_) return false;
+  const Time start_time = Clock::now();
   sender_.Send(send_ring_[sent_count_ % kMaxQueuedSendCount]);
+  send_busy_ns_.Add((Clock::now() - start_time).count());
   ++sent_count_;
   return true;
 }

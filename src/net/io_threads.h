@@ -37,9 +37,12 @@ class IoThreads {
   [[nodiscard]] bool HasUndelivered() const { return received_.HasUndelivered(); }
   [[nodiscard]] bool NeedsDelivery() const { return received_.NeedsDelivery(); }
   // No datagram waits in a partition or for Deliver.
-  [[nodiscard]] bool IsIdle() const { return is_idle_ && !HasUndelivered(); }
+  [[nodiscard]] bool IsIdle() const { return is_idle_ && !HasUndelivered() && !HasOpenReplies(); }
   // Runs one task, if all threads are busy and one is waiting.
   void RunWaitingTask();
+
+  // As in Link.
+  Duration TakeExcessBusyTime(Duration loop_time);
 
   // Queues `batch` and replaces it with an empty one.
   void Submit(SendBatch& batch);
@@ -56,22 +59,30 @@ class IoThreads {
   struct alignas(64) Partition {
     Partition(const UdpSocket& socket, int descriptor) : receiver(socket, descriptor) {}
 
-    // Only one thread gets the socket's event, so this is never contended. It orders their writes.
+    // Only one thread gets the socket's event, so only FlushOverdueReplies contends for this.
     std::mutex mutex;
     DatagramReceiver receiver;
     DatagramBatch batch;
-    std::atomic<bool> is_paused = false;  // It waits for room in the queue.
+    std::atomic<bool> is_paused = false;                // It waits for room in the queue.
+    alignas(64) std::atomic<Time> flush_time = kNever;  // Of the merger.
+    SharedCounter busy_ns;
+    alignas(64) Duration counted_time{};  // By TakeExcessBusyTime.
   };
 
   // The task runs once, when `descriptor` is readable.
   bool ScheduleTask(int operation, int descriptor, uint64_t task);
-  [[nodiscard]] uint64_t TakeTask(bool should_wait) const;
+  [[nodiscard]] uint64_t TakeTask(int timeout_ms) const;
   void RunThread();
   // Returns true after it has waited for ActivateThread, and false in the last active thread.
   bool TryPark();
   void ActivateThread();
   // Returns for how long the datagrams had waited for a thread.
   Duration ReadPartition(size_t index);
+  // These two require the partition's mutex.
+  void AppendDatagram(Partition& partition, const ReceivedDatagram& datagram);
+  void PushDatagrams(Partition& partition, Time now);
+  [[nodiscard]] bool HasOpenReplies() const;
+  void FlushOverdueReplies();
   void ResumePartition(size_t index);
   // Requires `sender_mutex_`. Returns false if no batch is queued.
   bool SendNextBatch();
@@ -83,10 +94,12 @@ class IoThreads {
   std::deque<Partition> partitions_;
   std::atomic<bool> has_paused_partitions_ = false;
   DatagramQueue received_;
+  Duration counted_time_{};  // By TakeExcessBusyTime, of the mean thread.
 
   std::mutex sender_mutex_;
   DatagramSender& sender_;
   std::vector<SendBatch> send_ring_;
+  SharedCounter send_busy_ns_;
   alignas(64) std::atomic<uint64_t> submitted_count_ = 0;
   std::atomic<uint64_t> sent_count_ = 0;
 

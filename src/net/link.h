@@ -150,6 +150,10 @@ class Link {
   // Sends what was committed. Returns when the next iteration is due at the latest, or kNever.
   virtual Time Flush(Time now) = 0;
 
+  // Call after each iteration, with the time that it took. Returns by how much the I/O threads have
+  // been busier than the event loop, so that the sum is the time of the slower of the two.
+  virtual Duration TakeExcessBusyTime(Duration /*loop_time*/) { return {}; }
+
   // An adopted address stays in use unless the peer's configured address changed.
   virtual void SetPeers(LinkPeers peers) = 0;
   // For a peer that is not in LinkPeers::addresses. Ignores a malformed `address`.

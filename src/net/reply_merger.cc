@@ -116,6 +116,15 @@ bool ReplyMerger::TryAppend(OpenReply& reply, const ReceivedDatagram& datagram,
   return true;
 }
 
+// The replies are in the order of their first datagrams.
+Time ReplyMerger::FlushOverdue(Time now, Link::Handler handler) {
+  while (!open_replies_.empty() && open_replies_.front().flush_time <= now)
+    CloseReply(open_replies_.front(), handler);
+  for (OpenReply& reply : open_replies_)
+    reply.flush_time = std::min(reply.flush_time, now + kMaxHoldTime);
+  return open_replies_.empty() ? kNever : open_replies_.front().flush_time;
+}
+
 // The core finds a wrong checksum itself, and knows what to do about it.
 void ReplyMerger::CloseReply(OpenReply& reply, Link::Handler handler) {
   if (reply.received_size == reply.buffer.bytes.size() &&

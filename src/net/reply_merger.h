@@ -21,11 +21,15 @@ class ReplyMerger {
       return handler(datagram);
     MergeDatagram(datagram, handler);
   }
+  // Passes on the replies that an earlier call found incomplete over kMaxHoldTime ago. Returns when
+  // to call it again, or kNever.
+  Time FlushOverdue(Time now, Link::Handler handler);
   // Passes on all that it holds.
   void Flush(Link::Handler handler) {
     while (!open_replies_.empty()) CloseReply(open_replies_.front(), handler);
   }
 
+  static constexpr Duration kMaxHoldTime = std::chrono::microseconds(300);
   static constexpr size_t kMaxReplySize = 256 << 10;
   static constexpr size_t kMaxOpenReplyCount = 16;
 
@@ -40,6 +44,7 @@ class ReplyMerger {
     FlowId flow_id = 0;
     uint64_t checksum = 0;
     size_t received_size = 0;
+    Time flush_time = kNever;
   };
   // A reply pins its block, so blocks hold the replies of one gather.
   struct GatherArena {

@@ -76,6 +76,14 @@ void UdpLink::SetSocketWatched(bool is_watched) {
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, socket_->GetDescriptor(), &event);
 }
 
+Duration UdpLink::TakeExcessBusyTime(Duration loop_time) {
+  return is_partitioned_ ? threads_->TakeExcessBusyTime(loop_time) : Duration::zero();
+}
+
+bool UdpLink::IsBulk(const LoadMeter& load, Time now) const {
+  return load.HasLargeMessages() && now >= merged_reply_time_ + LoadMeter::kHoldTime;
+}
+
 bool UdpLink::StartThreads() {
   if (threads_ || io_thread_count_ == 0) return threads_ != nullptr;
   threads_ = std::make_unique<IoThreads>(*socket_, sender_, max_datagram_bytes_, event_descriptor_,
@@ -95,18 +103,20 @@ void UdpLink::SetPartitioned(bool is_partitioned) {
   undrained_count_ = 0;
 }
 
-// A thread takes less from the event loop, and adds more to the total, when the load is bytes
-// rather than system calls. Such a flow also comes in bursts, while the receiver's disk sets its
-// rate.
+// A thread takes less from the event loop, and adds more to the total, when the load is a bulk
+// flow. That also comes in bursts, while the receiver's disk sets its rate.
 bool UdpLink::NeedsThread(const LoadMeter& load, Time now) {
   if (!load.IsBusy(now)) return false;
-  if (load.HasLargeMessages()) return sustained_saturation_.IsSaturated(now);
-  return is_partitioned_ || saturation_.IsSaturated(now);
+  if (IsBulk(load, now)) return sustained_saturation_.IsSaturated(now);
+  return saturation_.IsSaturated(now);
 }
 
 void UdpLink::Dispatch(const ReceivedDatagram& datagram, Handler handler) {
   source_address_ = datagram.source;
-  merged_reply_count_ += datagram.verified_reply != nullptr;
+  if (datagram.verified_reply != nullptr) {
+    ++merged_reply_count_;
+    merged_reply_time_ = datagram.arrival;
+  }
   handler(datagram);
 }
 
@@ -128,7 +138,7 @@ bool UdpLink::ReceiveInline(Time end_time, Handler handler) {
     }
     if (is_drained || now >= end_time) break;
   }
-  receiver_.FlushReplies(count_and_handle);
+  receiver_.GetMerger().Flush(count_and_handle);
   if (is_drained) undrained_count_ = 0;
   return is_drained;
 }
@@ -149,7 +159,7 @@ void UdpLink::ReceiveFromThreads(Time end_time, Handler handler) {
   offloaded_batch_count_ += count > 0;
   partition_load_.Record(now, count, byte_count);
   if (!is_drained || !is_partitioned_) return;
-  if (now < end_time) threads_->RunWaitingTask();
+  if (now < end_time && !saturation_.IsSaturated(now)) threads_->RunWaitingTask();
   if (now > partition_time_ + LoadMeter::kHoldTime && !partition_load_.IsBusy(now) &&
       threads_->IsIdle()) {
     SetPartitioned(false);
@@ -165,7 +175,7 @@ void UdpLink::Receive(Time now, Time end_time, bool is_readable, Handler handler
   // A loop that is being preempted falls behind without using a whole core.
   const bool is_behind = !ReceiveInline(end_time, dispatch) &&
                          undrained_count_ >= kMaxReceiveDatagramCount && load.IsBusy(now) &&
-                         !load.HasLargeMessages();
+                         !IsBulk(load, now);
   if (io_thread_count_ > 0 && (is_behind || NeedsThread(load, now)) && StartThreads()) {
     partition_time_ = now;
     SetPartitioned(true);
@@ -247,7 +257,8 @@ Time UdpLink::Flush(Time now) {
 void UdpLink::SubmitBatch(Time now) {
   send_load_.Record(now, sender_.CountMessages(batch_), batch_.GetByteCount());
   is_send_offloaded_ = io_thread_count_ > 0 &&
-                       (is_send_offloaded_ ? send_load_.IsBusy(now) : NeedsThread(send_load_, now));
+                       (is_partitioned_ || (is_send_offloaded_ ? send_load_.IsBusy(now)
+                                                               : NeedsThread(send_load_, now)));
   if (is_send_offloaded_ && StartThreads()) {
     ++offloaded_batch_count_;
     return threads_->Submit(batch_);

@@ -23,6 +23,7 @@ class UdpLink final : public Link {
   [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override;
   bool RefreshAddress(HostId peer) override;
   Time Flush(Time now) override;
+  Duration TakeExcessBusyTime(Duration loop_time) override;
   void SetPeers(LinkPeers peers) override;
   void SetPeerAddress(HostId peer, std::string_view address) override;
   void SetIdentity(HostId host, BootId boot_id) override;
@@ -62,6 +63,7 @@ class UdpLink final : public Link {
   static void SetConfiguredAddress(PeerAddress& address,
                                    const std::optional<SocketAddress>& configured);
   void SetLearnedAddress(HostId peer, const SocketAddress& configured);
+  [[nodiscard]] bool IsBulk(const LoadMeter& load, Time now) const;
   bool NeedsThread(const LoadMeter& load, Time now);
   void SubmitBatch(Time now);
   // Returns true if they run.
@@ -98,6 +100,7 @@ class UdpLink final : public Link {
   bool is_partitioned_ = false;
   bool has_unpartitioned_backlog_ = false;  // The first socket has not been empty since the change.
   Time partition_time_;
+  Time merged_reply_time_;
   uint64_t merged_reply_count_ = 0;
   uint64_t offloaded_batch_count_ = 0;
   DatagramSender sender_;

@@ -267,7 +267,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   const Time client_timeout = clients_->Flush();
   const Time end_time = Clock::now();
   const Duration busy_time = end_time - start_time;
-  node_->NoteBusyTime(busy_time);
+  node_->NoteBusyTime(busy_time + link_->TakeExcessBusyTime(busy_time));
   iterations_.RecordIteration(busy_time);
   const Time timeout =
       std::min({node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(), CheckDisk()});

@@ -61,7 +61,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
   }
   void DisconnectLocalClient() { HandleDisconnect(kLocalClientId); }
   // The client's callbacks share the event loop, so their time counts against its capacity.
-  void NoteCallbackTime(Duration time) { node_->NoteBusyTime(time); }
+  void NoteCallbackTime(Duration time) {
+    node_->NoteBusyTime(time + link_->TakeExcessBusyTime(time));
+  }
   [[nodiscard]] bool HasLocalReplies() const { return !local_replies_.empty(); }
   // `replies` must be empty.
   void TakeLocalReplies(std::vector<ipc::ReplyMessage>& replies) { replies.swap(local_replies_); }

@@ -83,6 +83,18 @@ TEST_F(RecoveryTest, RandomLossDoesNotReduceTheDatagramSize) {
   EXPECT_EQ(warning_count, 0);
 }
 
+// K1371. Three more losses of one port than of the others were taken for a failed path.
+TEST_F(RecoveryTest, RandomLossSeldomChangesTheSourcePort) {
+  int warning_count = 0;
+  Start({.host_count = 2, .on_warning = [&](Time, HostId, std::string_view) { ++warning_count; }});
+  cluster->GetFabric().SetImpairments(1, {.loss = 0.05});
+  for (int second = 0; second < 100; ++second) {
+    Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)}, 300'000);
+    cluster->RunFor(1s);
+  }
+  EXPECT_LE(warning_count, 2);
+}
+
 TEST_F(RecoveryTest, RestartedSenderResumes) {
   const Coflow coflow = Launch(0, {.timeout = 30s, .flows = MakeFanIn(0, 1, 1)}, 20'000'000);
   cluster->RunFor(1s);

@@ -97,6 +97,24 @@ TEST_F(LoadedLeadTest, CancelledMemberLeavesItsBatch) {
   EXPECT_GT(GetLeadMetrics().gathers_batched, 30);
 }
 
+// The encoding of the offset grows at 16 KiB.
+TEST_F(GatherBatchingTest, DatagramsOfAReplyCanShareOneSegmentedSend) {
+  Start({.host_count = 2,
+         .fabric = {.link_mbps = 100'000, .port_buffer_bytes = 4 << 20},
+         .poll_interval = 200us});
+  reply_size = 20'000;
+  for (int index = 0; index < 20; ++index) RunTogether(1, 1);
+  std::vector<size_t> sizes;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.source == 1 && datagram.has_payload) sizes.push_back(datagram.size);
+    return true;
+  });
+  RunTogether(1, 1);
+  ASSERT_EQ(sizes.size(), 15);
+  sizes.pop_back();
+  EXPECT_THAT(sizes, testing::Each(sizes.front()));
+}
+
 TEST_F(GatherBatchingTest, PathThatDropsOnlyCoalescedRepliesIsProbed) {
   Start({.host_count = 3, .fabric = {.link_mbps = 10'000, .mtu = 9000}, .poll_interval = 200us});
   int dropped_count = 0;

@@ -71,6 +71,13 @@ class IoThreadsTest : public ::testing::Test {
       threads->RunWaitingTask();
     }
   }
+  template <typename Message>
+  void CommitFrame(const Message& frame) {
+    std::vector<std::byte> plaintext;
+    EncodeFrame(plaintext, frame);
+    CopyBytes(plaintext, peers[0].link->ReserveDatagram().data());
+    peers[0].link->CommitDatagram({0}, plaintext.size());
+  }
   void WaitUntil(const std::function<bool(const LinkCounters&)>& condition) {
     ASSERT_TRUE(peers[0].PollUntil([&] {
       LinkCounters counters;
@@ -144,20 +151,37 @@ TEST_F(IoThreadsTest, FullQueueLeavesDatagramsInTheSocketUntilTheLoopCatchesUp) 
 
 TEST_F(IoThreadsTest, MergesAndVerifiesAReply) {
   const std::vector bytes(2000, std::byte{7});
-  const auto commit = [&](const auto& frame) {
-    std::vector<std::byte> plaintext;
-    EncodeFrame(plaintext, frame);
-    CopyBytes(plaintext, peers[0].link->ReserveDatagram().data());
-    peers[0].link->CommitDatagram({0}, plaintext.size());
-  };
-  commit(ReplyFrame{.size = bytes.size(),
-                    .checksum = ComputeChecksum(bytes),
-                    .payload = Bytes(bytes).first(1300)});
-  commit(DataFrame{.offset = 1300, .payload = Bytes(bytes).subspan(1300)});
+  CommitFrame(ReplyFrame{.size = bytes.size(),
+                         .checksum = ComputeChecksum(bytes),
+                         .payload = Bytes(bytes).first(1300)});
+  CommitFrame(DataFrame{.offset = 1300, .payload = Bytes(bytes).subspan(1300)});
   peers[0].link->Flush(Clock::now());
   DeliverUntil(2);
   ASSERT_EQ(replies.size(), 1);
   EXPECT_TRUE(std::ranges::equal(replies[0]->GetResidentBytes(), bytes));
+}
+
+TEST_F(IoThreadsTest, ReplyWhoseRestIsLostArrivesWithoutAnotherDatagram) {
+  CommitFrame(ReplyFrame{.size = 2000, .payload = std::vector(1300, std::byte{7})});
+  peers[0].link->Flush(Clock::now());
+  ASSERT_EQ(poll(&event, 1, 30'000), 1);
+  size_t size = 0;
+  threads->Deliver(kNever, 7,
+                   [&](const ReceivedDatagram& datagram) { size += datagram.plaintext.size(); });
+  EXPECT_GT(size, 1300);
+}
+
+TEST_F(IoThreadsTest, OnlyTheTimeBeyondThatOfTheLoopIsExcess) {
+  const auto run_task = [&] {
+    peers[0].SendSequence(0, 1);
+    DeliverUntil(delivered_count + 1);
+    ASSERT_TRUE(peers[0].PollUntil([&] { return threads->IsIdle(); }));
+  };
+  run_task();
+  EXPECT_GT(threads->TakeExcessBusyTime(0s), 0s);
+  EXPECT_EQ(threads->TakeExcessBusyTime(0s), 0s);
+  run_task();
+  EXPECT_EQ(threads->TakeExcessBusyTime(1h), 0s);
 }
 
 TEST_F(IoThreadsTest, RemovedHostIsRefused) {

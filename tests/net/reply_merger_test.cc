@@ -98,6 +98,9 @@ class ReplyMergerTest : public testing::Test {
                         std::bind_front(&ReplyMergerTest::Record, this));
   }
   void Flush() { merger_.Flush(std::bind_front(&ReplyMergerTest::Record, this)); }
+  Time FlushOverdue(Time now) {
+    return merger_.FlushOverdue(now, std::bind_front(&ReplyMergerTest::Record, this));
+  }
   void AddAndFlush(const std::vector<TestDatagram>& datagrams) {
     for (const TestDatagram& datagram : datagrams) Add(datagram);
     Flush();
@@ -153,6 +156,18 @@ TEST_F(ReplyMergerTest, DuplicateDoesNotSplitAReply) {
   input.insert(input.begin(), TestDatagram(input.front()));
   AddAndFlush(input);
   EXPECT_THAT(ListDatagramCounts(), ElementsAre(4));
+}
+
+TEST_F(ReplyMergerTest, FurtherBytesDoNotProlongTheHoldTime) {
+  const std::vector<TestDatagram> input = EncodeReply(1, 5000);
+  const Time flush_time = Time() + ReplyMerger::kMaxHoldTime;
+  Add(input[0]);
+  EXPECT_EQ(FlushOverdue(Time()), flush_time);
+  Add(input[1]);
+  EXPECT_EQ(FlushOverdue(flush_time - Duration(1)), flush_time);
+  EXPECT_TRUE(output.empty());
+  EXPECT_EQ(FlushOverdue(flush_time), kNever);
+  EXPECT_THAT(ListDatagramCounts(), ElementsAre(2));
 }
 
 TEST_F(ReplyMergerTest, ReplyAboveTheLimitIsNotHeld) {

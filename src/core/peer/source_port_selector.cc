@@ -12,8 +12,10 @@ namespace {
 // A search starts after a silence of this many timeouts. They include the peer's recent lag, since
 // probes would only slow an overloaded peer further.
 constexpr int kTimeoutsBeforeSearch = 4;
-// A port is left once the candidates have delivered this many more probes than it has.
+// A port is left once the candidates have delivered this many more probes than it has. Random loss
+// makes the counts drift apart, so the margin grows with them, up to twice as much.
 constexpr int kMinProbeDeficit = 3;
+constexpr int kProbesPerAddedDeficit = 6;
 // A test has the first count of rounds, and as many more for each lost probe, up to the second.
 constexpr uint8_t kMinTestRoundCount = 16;
 constexpr uint8_t kMaxTestRoundCount = 64;
@@ -181,8 +183,9 @@ void SourcePortSelector::ChoosePort(HostId peer, Test& test,
   const int current_count = std::exchange(counts[current_index], 0);
   const int candidate_count = std::accumulate(counts.begin(), counts.end(), 0);
   test.best_candidate = std::ranges::max_element(counts) - counts.begin();
-  if (candidate_count < current_count + kMinProbeDeficit || peers_.HasAdoptedOwnAddress(peer))
-    return;
+  const int min_deficit =
+      kMinProbeDeficit + std::min(current_count / kProbesPerAddedDeficit, kMinProbeDeficit);
+  if (candidate_count < current_count + min_deficit || peers_.HasAdoptedOwnAddress(peer)) return;
   transmitter_.SetSourcePort(peer, test.best_candidate);
   test.nonce = services_.random();
   services_.environment.LogWarning(

@@ -21,11 +21,13 @@ size_t ComputeAnnouncementRoom(const Transmitter& transmitter, HostId receiver, 
   return granted_size > room ? room - std::min(room, transmitter.GetDueSize(receiver)) : room;
 }
 
-// Sends the payload of `frame` in datagrams of `capacity` bytes.
+// Sends the payload of `frame` in datagrams of `capacity` bytes, or else in full ones.
 void SendDataFrames(Transmitter& transmitter, HostId receiver, uint8_t queue, DataFrame frame,
-                    size_t capacity) {
+                    std::optional<size_t> capacity) {
+  const size_t max_size = transmitter.GetMaxPlaintextSize(receiver);
   for (Bytes rest = std::exchange(frame.payload, {}); !rest.empty();) {
-    const size_t size = std::min(capacity, rest.size());
+    const size_t size = std::min(
+        capacity.value_or(GetDataCapacity(max_size, frame.flow_id, frame.offset)), rest.size());
     transmitter.SendWithPayload(receiver, queue, frame, rest.first(size));
     frame.offset += size;
     rest = rest.subspan(size);
@@ -48,7 +50,8 @@ size_t TrySendWholeFlow(Ports& ports, HostId receiver, const CoflowSpec& spec, T
     return 0;
   const uint8_t queue = GetPayloadQueue(spec, flow.status);
   transmitter.SendPayloadBytes(receiver, queue, announcement, bytes.first(flow.offset));
-  SendDataFrames(transmitter, receiver, queue, flow, capacity);
+  // Only datagrams of equal size share a segmented send, and the encoding of the offset grows.
+  SendDataFrames(transmitter, receiver, queue, flow, std::nullopt);
   ports.GetEgress().RecordUnplannedQuery(spec, deadline, flow.status, bytes.size(), datagram_count);
   return datagram_count;
 }
