@@ -67,12 +67,12 @@ def compare_systems(
     for seed in range(args.seed, args.seed + args.repeats):
         for system in args.systems:
             flags: list[object] = [
-                "--find-capacity",
+                "--warmup-s=1" if args.latency_rate else "--find-capacity",
                 "--timeout-ms=50",
                 "--request-bytes=200",
                 f"--senders={shard_count}",
                 f"--flow-bytes={reply_bytes}",
-                f"--rate={max(rates[system], 1)}",
+                f"--rate={args.latency_rate or max(rates[system], 1)}",
                 f"--duration-s={args.duration_s}",
                 f"--seed={seed}",
                 f"--aggregator-cpus={args.aggregator_cpus}",
@@ -80,8 +80,9 @@ def compare_systems(
             ]
             result = find_capacity(args, directory, system, shard_count, flags)
             runs[system].append(print_result({"system": system, **labels, **result}))
-            rates[system] = result["rounds_per_second"] or rates[system]
-    medians = {system: compute_median(runs[system], "rounds_per_second") for system in runs}
+            rates[system] = result.get("rounds_per_second") or rates[system]
+    figure = "p50_ms" if args.latency_rate else "rounds_per_second"
+    medians = {system: compute_median(runs[system], figure) for system in runs}
     ratios = {
         f"{system}/{peer}": divide(medians[system], medians[peer])
         for system in medians
@@ -104,6 +105,9 @@ def main() -> None:
     parser.add_argument("--reply-bytes", type=int, nargs="+", default=[2000, 20_000], help="sizes")
     parser.add_argument("--aggregator-cpus", type=int, default=2, help="count")
     parser.add_argument("--duration-s", type=float, default=1, help="of each trial")
+    parser.add_argument(
+        "--latency-rate", type=float, help="compare p50 at this many gathers a second instead"
+    )
     parser.add_argument("--seed", type=int, default=1, help="of the first search's arrivals")
     parser.add_argument("--address", default="127.77.0.1", help="a loopback address to bind")
     args = parser.parse_args()
