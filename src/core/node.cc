@@ -28,7 +28,7 @@ struct Node::Impl {
         peers(services, transmitter,
               [this](HostId peer, bool has_restarted) {
                 has_stored_input = true;
-                directory.HandleIncarnation(peer);
+                directory.HandleIncarnation(peer, has_restarted);
                 if (stored && services.options.membership->Contains(peer))
                   stored->HandleIncarnation(peer, has_restarted);
               }),

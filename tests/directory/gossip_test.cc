@@ -134,6 +134,27 @@ TEST_F(DirectoryTest, HealedPartitionRemovesNoHostOfTheSameSide) {
   EXPECT_TRUE(HasConverged());
 }
 
+// A restarted host drops what its predecessors have sent before their handshakes with it.
+TEST_F(DirectoryTest, RestartedJoinerMissesNoChangeDuringItsHandshakes) {
+  Start({}, 100);
+  ServeOwnShards();
+  network->RunFor(5s);
+  for (size_t index = 70; index < 80; ++index) {
+    GetMachine(index).Stop();
+    network->RunFor(2s);
+    // The seed is the last to get the change.
+    network->is_blocked = [index](size_t source, size_t destination) {
+      return destination == 0 && source != index;
+    };
+    Serve(80, {1000 + index});
+    network->RunFor(20ms);
+    GetMachine(index).Join(&GetMachine(0));
+    network->RunFor(20ms);
+    EXPECT_EQ(GetView(GetMachine(index))[GetMachine(80).GetAddress()], served_ids[80]);
+    network->is_blocked = nullptr;
+  }
+}
+
 TEST_F(DirectoryTest, RestartedHostKeepsItsShardsListedAndLoadsTheOthers) {
   Start({.listed_count = 20});
   ServeOwnShards();

@@ -74,7 +74,8 @@ void Directory::FinishLoad() {
   if (on_loaded_) on_loaded_();
 }
 
-void Directory::HandleIncarnation(HostId peer) {
+void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
+  if (has_restarted) pusher_.HandleRestart(peer);
   if (peers_.HasCapability(peer, Capability::kActiveDirectory)) {
     Activate(peer);
   } else if (load_state_ == LoadState::kSearching) {

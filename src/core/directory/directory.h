@@ -54,7 +54,7 @@ class Directory {
   void HandleFrame(const DatagramOrigin& origin, const RecordPageFrame& frame) {
     puller_.HandlePage(origin.peer, frame);
   }
-  void HandleIncarnation(HostId peer);
+  void HandleIncarnation(HostId peer, bool has_restarted);
   void HandleMembership() { table_.HandleMembership(); }
   // Call after this host's labels have changed.
   void HandleLabels();

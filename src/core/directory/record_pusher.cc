@@ -26,14 +26,25 @@ void RecordPusher::QueueRecord(HostId host, HostId source) {
   ScheduleBatch();
 }
 
-void RecordPusher::SetSuccessors(const GossipRings::Neighbours& successors) {
+uint64_t RecordPusher::FindReplayPosition() const {
   size_t replay_count = 0;
   while (replay_count < std::min(log_.size(), kMaxReplayCount) &&
          log_[log_.size() - 1 - replay_count].time > services_.now - kReplayTime) {
     ++replay_count;
   }
+  return GetEndPosition() - replay_count;
+}
+
+void RecordPusher::HandleRestart(HostId peer) {
+  const auto successor = std::ranges::find(successors_, peer, &Successor::host);
+  if (successor == successors_.end()) return;
+  successor->next_position = std::min(successor->next_position, FindReplayPosition());
+  if (successor->next_position < GetEndPosition()) ScheduleBatch();
+}
+
+void RecordPusher::SetSuccessors(const GossipRings::Neighbours& successors) {
   // A backlog that was meant for a previous successor goes to the new one.
-  uint64_t position = GetEndPosition() - replay_count;
+  uint64_t position = FindReplayPosition();
   for (const Successor& successor : successors_)
     position = std::min(position, successor.next_position);
   size_t displaced_count = 0;

@@ -21,6 +21,9 @@ class RecordPusher {
   // A new successor also gets the last changes, which its previous sources may not have sent. A
   // displaced one still gets them for a short time, since its new sources may not know it yet.
   void SetSuccessors(const GossipRings::Neighbours& successors);
+  // A successor that has restarted gets the last changes again. It drops the datagrams that precede
+  // its handshake, since they could be replays.
+  void HandleRestart(HostId peer);
   // Sends one record to the successors now.
   void PostRecord(HostId host);
   // Whether a change may have to wait for a batch, here and so at other hosts too.
@@ -39,6 +42,7 @@ class RecordPusher {
   };
 
   [[nodiscard]] uint64_t GetEndPosition() const { return first_position_ + log_.size(); }
+  [[nodiscard]] uint64_t FindReplayPosition() const;
   void RemoveExpiredSuccessors();
   void ScheduleBatch();
   void SendBatch();
