@@ -155,6 +155,20 @@ TEST_F(DirectoryTest, RestartedJoinerMissesNoChangeDuringItsHandshakes) {
   }
 }
 
+TEST_F(DirectoryTest, RestartedLeadHoldsItsGatherWhileItsPeersAreSlow) {
+  Start({.listed_count = 5});
+  ServeOwnShards();
+  network->RunFor(1s);
+  GetMachine(0).Kill();
+  for (size_t index = 1; index < 5; ++index) GetMachine(index).SetPaused(true);
+  GetMachine(0).StartListed();
+  const auto replies = GetMachine(0).Gather({1, 2}, "query", 2s);
+  network->RunFor(500ms);
+  for (size_t index = 1; index < 5; ++index) GetMachine(index).SetPaused(false);
+  network->RunFor(2s);
+  EXPECT_EQ(SummarizeGather(*replies).status, Status::kComplete);
+}
+
 TEST_F(DirectoryTest, RestartedHostKeepsItsShardsListedAndLoadsTheOthers) {
   Start({.listed_count = 20});
   ServeOwnShards();

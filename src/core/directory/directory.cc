@@ -3,10 +3,11 @@
 namespace coflow {
 namespace {
 
-// A starting host takes the cluster's directory for inactive after this many handshakes, or after
-// this time.
+// A starting host takes the cluster's directory for inactive once this many peers have said so; or
+// one peer, after the first of these times; or none, after the second.
 constexpr size_t kSearchPeerCount = 16;
-constexpr Duration kSearchTimeout = 200ms;
+constexpr Duration kMinSearchTimeout = 200ms;
+constexpr Duration kSearchTimeout = 1s;
 // Hosts that start together would otherwise wait for each other's load.
 constexpr int kMaxLoadAttemptCount = 4;
 constexpr Duration kLoadRetryDelay = 25ms;
@@ -78,10 +79,12 @@ void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
   if (has_restarted) pusher_.HandleRestart(peer);
   if (peers_.HasCapability(peer, Capability::kActiveDirectory)) {
     Activate(peer);
-  } else if (load_state_ == LoadState::kSearching) {
+  } else if (load_state_ == LoadState::kSearching &&
+             peers_.HasCapability(peer, Capability::kDirectory)) {
     const size_t peer_count = services_.options.membership->link_mbps.size() - 1;
-    if (++inactive_peer_count_ >= std::min(peer_count, kSearchPeerCount))
-      load_timer_.Set(services_.now);
+    const bool is_certain = ++inactive_peer_count_ >= std::min(peer_count, kSearchPeerCount);
+    load_timer_.Set(std::max(services_.now,
+                             services_.node_start_time + (is_certain ? 0ms : kMinSearchTimeout)));
   }
   if (is_active_) ExpectHost(peer);
   // Two joiners with one id displace each other's verification, which loses their other frames.
