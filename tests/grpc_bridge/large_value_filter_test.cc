@@ -67,7 +67,7 @@ TEST(LargeValueFilterTest, DamagedBlockNeverGrows) {
   for (int index = 0; index < 300; ++index) {
     std::string damaged = frame;
     for (int count = 0; count < 4; ++count)
-      damaged[kTestFrameHeaderBytes + random() % 32] = static_cast<char>(random() | random());
+      damaged[kTestFrameHeaderBytes + random() % 32] = static_cast<char>(random());
     LargeValueFilter filter;
     std::string output;
     ASSERT_TRUE(filter.FilterBytes(damaged, output));

@@ -149,7 +149,7 @@ TEST_F(SharedChannelTest, ReaderWithUnreadFramesIsNotSignalledAgain) {
 TEST_F(SharedChannelTest, FramesPrecedeTheEndOfTheStream) {
   for (int index = 0; index < 10; ++index) WriteFrame(1000);
   Flush();
-  client_ = {};
+  client_ = Endpoint();
   while (HandleEvent(0, 1)) continue;
   EXPECT_EQ(read_count_, 10);
 }

@@ -6,7 +6,6 @@
  * The first serves REPLY_FILE as the service "bench". The second runs COUNT gathers in sequence,
  * compares every reply with that file, and prints each duration in seconds. Both connect to
  * $COFLOW_SOCKET. */
-#define _POSIX_C_SOURCE 200809L
 #include <coflow/coflow.h>
 #include <fcntl.h>
 #include <stdio.h>
