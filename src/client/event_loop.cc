@@ -17,6 +17,7 @@ thread_local const EventDispatcher* current_dispatcher = nullptr;
 // Set while this thread runs a blocking task.
 thread_local const EventDispatcher* released_dispatcher = nullptr;
 thread_local LoopHandoff::Token release_token;
+thread_local bool is_batch = false;
 
 // Marks the epoll tokens of the loop's own descriptors, whose other bits are the descriptor.
 constexpr uint64_t kLoopTokenFlag = uint64_t{1} << 63;
@@ -104,16 +105,19 @@ void EventDispatcher::ListHotState(CacheLineList& list) const {
 
 bool EventDispatcher::RunBlockingTask() {
   std::shared_ptr<BlockingTask> task = blocking_tasks_.Pop();
+  const BlockingTask::Mode mode = task->ChooseMode();
+  if (mode == BlockingTask::Mode::kSkip) return true;
+  is_batch = mode == BlockingTask::Mode::kBatch;
   last_blocking_task_ = task;
   // A spare thread sees only events, so the work that remains needs one.
-  if (!tasks_.IsEmpty() || !blocking_tasks_.IsEmpty() || is_stopping_) {
+  if (!is_batch && (!tasks_.IsEmpty() || !blocking_tasks_.IsEmpty() || is_stopping_)) {
     ipc::SignalEvent(wake_event_.Get());
   }
   released_dispatcher = std::exchange(current_dispatcher, nullptr);
-  release_token = handoff_.Release();
+  release_token = handoff_.Release(is_batch);
   std::exchange(task, nullptr)->Run();
   released_dispatcher = nullptr;
-  return handoff_.TryReclaim(release_token);
+  return handoff_.TryReclaim(release_token, is_batch);
 }
 
 void EventDispatcher::Stop() {
@@ -124,7 +128,7 @@ void EventDispatcher::Stop() {
 void EventDispatcher::Post(std::function<void()> task) {
   tasks_.Push(std::move(task));
   if (is_stopped_) return DiscardTasks();
-  if (!IsCurrentThread()) ipc::SignalEvent(wake_event_.Get());
+  if (!IsCurrentThread() && !IsInBatch()) ipc::SignalEvent(wake_event_.Get());
 }
 
 // A Request can outlive its client and still post a task, whose captures would keep this loop
@@ -189,6 +193,10 @@ void EventDispatcher::SetWriteInterest(int socket, bool is_enabled) {
 }
 
 bool EventDispatcher::IsCurrentThread() const { return current_dispatcher == this; }
+
+bool EventDispatcher::IsInBatch() const {
+  return released_dispatcher == this && is_batch && handoff_.IsReleased(release_token);
+}
 
 bool EventDispatcher::IsInCallback() {
   return current_dispatcher != nullptr || StandbyNotifier::IsInCallback();

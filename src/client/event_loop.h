@@ -35,13 +35,21 @@ class EventHandler {
 // Work that may block. While it runs, its thread is not the loop's thread.
 class BlockingTask {
  public:
+  enum class Mode : uint8_t {
+    kSkip,    // It has nothing left to do.
+    kSingle,  // Events and posted tasks wait 0.1 ms for it.
+    kBatch,   // It expects to end soon, so they wait 0.5 ms; see loop_handoff.h.
+  };
+
   virtual ~BlockingTask() = default;
+  // Runs on the loop's thread. Run follows unless it returns kSkip.
+  virtual Mode ChooseMode() = 0;
   virtual void Run() = 0;
   virtual void ListHotState(CacheLineList& list) = 0;
 };
 
-// Only Stop, Post, Dispatch, IsCurrentThread, GetEpollDescriptor and GetNotifier may be called from
-// other threads than the loop's.
+// Only Stop, Post, Dispatch, IsCurrentThread, IsInBatch, GetEpollDescriptor and GetNotifier may be
+// called from other threads than the loop's.
 class EventDispatcher {
  public:
   static Result<std::shared_ptr<EventDispatcher>> Create();
@@ -78,6 +86,8 @@ class EventDispatcher {
   [[nodiscard]] bool IsInherited() const { return process_ != &GetProcessLocal<ProcessTag>(); }
   static bool IsInCallback();
   static bool IsInBlockingTask();
+  // Whether this thread runs a batch that has not lost the loop. Its Posts then wake no thread.
+  [[nodiscard]] bool IsInBatch() const;
   StandbyNotifier& GetNotifier() { return notifier_; }
   // A receive buffer for the loop's thread.
   MutableBytes GetScratchBuffer() { return scratch_.GetMutableBytes(); }

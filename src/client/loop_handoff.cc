@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <thread>
 
@@ -11,6 +12,8 @@ namespace {
 // A task that is shorter than this keeps the loop, whose data is in its CPU's cache. The delay also
 // makes the tokens of different threads differ.
 constexpr Duration kHandoffDelay = std::chrono::microseconds(100);
+// A few hundred short handlers take this long.
+constexpr Duration kBatchTimeout = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -18,9 +21,12 @@ Result<> LoopHandoff::Open(int loop_epoll) {
   loop_epoll_ = loop_epoll;
   spare_epoll_ = ipc::Descriptor(epoll_create1(EPOLL_CLOEXEC));
   stop_event_ = ipc::Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  batch_timer_ = ipc::Descriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
+  epoll_event timer{.events = EPOLLIN | EPOLLET, .data = {.fd = batch_timer_.Get()}};
   epoll_event stop{.events = EPOLLIN, .data = {.fd = stop_event_.Get()}};
   epoll_event loop{.events = 0, .data = {.fd = loop_epoll_}};
-  if (!spare_epoll_.IsOpen() || !stop_event_.IsOpen() ||
+  if (!spare_epoll_.IsOpen() || !stop_event_.IsOpen() || !batch_timer_.IsOpen() ||
+      epoll_ctl(spare_epoll_.Get(), EPOLL_CTL_ADD, batch_timer_.Get(), &timer) != 0 ||
       epoll_ctl(spare_epoll_.Get(), EPOLL_CTL_ADD, stop_event_.Get(), &stop) != 0 ||
       epoll_ctl(spare_epoll_.Get(), EPOLL_CTL_ADD, loop_epoll_, &loop) != 0) {
     return ipc::MakeSystemError(errno, "cannot create an event loop");
@@ -34,16 +40,21 @@ void LoopHandoff::SetLoopWatched(bool is_watched) const {
   epoll_ctl(spare_epoll_.Get(), EPOLL_CTL_MOD, loop_epoll_, &event);
 }
 
-LoopHandoff::Token LoopHandoff::Release() {
+void LoopHandoff::SetBatchTimer(Duration timeout) const {
+  const itimerspec value{.it_value = ipc::MakeTimespec(timeout)};
+  timerfd_settime(batch_timer_.Get(), 0, &value, nullptr);
+}
+
+LoopHandoff::Token LoopHandoff::Release(bool is_batch) {
   const Token token = Clock::now();
   state_ = token;
-  SetLoopWatched(true);
+  is_batch ? SetBatchTimer(kBatchTimeout) : SetLoopWatched(true);
   return token;
 }
 
-bool LoopHandoff::TryReclaim(Token token) {
+bool LoopHandoff::TryReclaim(Token token, bool is_batch) {
   if (!state_.compare_exchange_strong(token, kOwned)) return false;
-  SetLoopWatched(false);
+  is_batch ? SetBatchTimer({}) : SetLoopWatched(false);
   return true;
 }
 

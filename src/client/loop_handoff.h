@@ -5,6 +5,9 @@
 // the loop is released, spare threads watch its epoll descriptor. If an event arrives and the task
 // is slow, one of them acquires the loop, and the task's thread becomes a spare in its turn. So a
 // fast task wakes no thread and sets no timer. See journal/blocking-handlers.md.
+//
+// A *batch* of short tasks leaves its output for the loop, and events often arrive during it.
+// Neither is worth a wake-up, so its spare threads watch only a timer.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -25,10 +28,12 @@ class LoopHandoff {
   Result<> Open(int loop_epoll);
 
   // The thread that has the loop calls it.
-  Token Release();
+  Token Release(bool is_batch);
   // Fails if a spare thread has acquired the loop since the release.
-  [[nodiscard]] bool TryReclaim(Token token);
-  // The same, but only for the duration of `function`.
+  [[nodiscard]] bool TryReclaim(Token token, bool is_batch);
+  // False once a spare thread has acquired the loop.
+  [[nodiscard]] bool IsReleased(Token token) const { return state_.load() == token; }
+  // Like TryReclaim, but only for the duration of `function`.
   [[nodiscard]] bool TryRunWithLoop(Token token, absl::FunctionRef<void()> function);
 
   // Blocks a spare thread until it has the loop. Returns false after Stop.
@@ -41,10 +46,13 @@ class LoopHandoff {
   static constexpr Token kBorrowed = Time::max();  // By TryRunWithLoop.
 
   void SetLoopWatched(bool is_watched) const;
+  // A `timeout` of zero stops the timer.
+  void SetBatchTimer(Duration timeout) const;
 
   int loop_epoll_ = -1;
   ipc::Descriptor spare_epoll_;
   ipc::Descriptor stop_event_;
+  ipc::Descriptor batch_timer_;
   std::atomic<Token> state_ = kOwned;
 };
 

@@ -7,8 +7,8 @@
 namespace coflow {
 namespace {
 
-// An answer that waits for others wakes a spare thread, which sends it if the next handler blocks.
-// That costs about as much as sending this many answers by themselves.
+// Outside a batch of the event loop, an answer that waits for others wakes the thread that will
+// send it. That costs about as much as sending this many answers by themselves.
 constexpr size_t kMinBatchQueueSize = 6;
 // Beside a longer handler, sending each answer at once costs little.
 constexpr Duration kMaxBatchedHandlerTime = std::chrono::microseconds(30);
@@ -240,6 +240,16 @@ void ServiceRunner::ListHotState(CacheLineList& list) {
   list.AddVectors(queue_.GetStorage());
 }
 
+BlockingTask::Mode ServiceRunner::ChooseMode() {
+  const std::lock_guard lock(mutex_);
+  // The last Run of a stopped service destroys the handler.
+  if (!CanStartCall() && !IsStopped()) {
+    --runner_count_;
+    return Mode::kSkip;
+  }
+  return queue_.GetSize() > 1 && was_handler_short_ ? Mode::kBatch : Mode::kSingle;
+}
+
 void ServiceRunner::Run() {
   std::unique_lock lock(mutex_);
   while (CanStartCall()) {
@@ -288,7 +298,7 @@ void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result, bool
 }
 
 void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> result,
-                               bool is_declined, bool has_batch) const {
+                               bool is_declined, bool has_batch) {
   if (!result) {
     Error& error = result.error();
     error.message.resize(std::min(error.message.size(), kMaxShardErrorBytes));
@@ -301,7 +311,9 @@ void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> re
                        .is_declined = is_declined};
   if (auto valid = Validate(answer); !valid) answer.result = tl::unexpected(valid.error());
   if (answer.result) answer.checksum = ComputeChecksum((*answer.result)->GetResidentBytes());
-  const bool can_wait = has_batch && answer.end_time - answer.start_time < kMaxBatchedHandlerTime;
+  const bool is_short = answer.end_time - answer.start_time < kMaxBatchedHandlerTime;
+  was_handler_short_.store(is_short, std::memory_order_relaxed);
+  const bool can_wait = is_short && (has_batch || connection_->GetDispatcher().IsInBatch());
   connection_->SendAnswer(std::move(answer), can_wait);
 }
 

@@ -89,12 +89,13 @@ class ServiceRunner final : public BlockingTask,
   void CancelCalls(uint64_t call_id);
   // The node cancels a call at its deadline too, but it may be paused.
   void CancelExpiredCalls(Time expiry_time);
+  Mode ChooseMode() override;
   // Runs the handler until no call can start.
   void Run() override;
   void ListHotState(CacheLineList& list) override;
   void RunHandler(Request request);
   void SendAnswer(const Request::State& call, Result<PayloadRef> result, bool is_declined,
-                  bool has_batch) const;
+                  bool has_batch);
   void StopIfDrained();
   void Stop();
 
@@ -118,6 +119,7 @@ class ServiceRunner final : public BlockingTask,
   std::atomic<ServiceState> state_ = ServiceState::kServing;
   // Answers that have yet to reach the connection. The StopRequest must follow them.
   std::atomic<uint32_t> sending_count_ = 0;
+  std::atomic<bool> was_handler_short_ = false;  // Until its answer, for the last call.
 
   // No thread runs or destroys the application's code while it holds the mutex.
   std::mutex mutex_;

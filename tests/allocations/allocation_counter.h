@@ -1,4 +1,5 @@
-// Counts the calls of operator new, which allocation_counter.cc replaces.
+// Counts the calls of operator new and the system calls of an event loop. allocation_counter.cc
+// replaces those functions.
 #pragma once
 
 #include <atomic>
@@ -7,7 +8,8 @@
 namespace coflow {
 
 inline std::atomic<uint64_t> allocation_count = 0;
-// The allocations of a thread that sets it do not count.
+inline std::atomic<uint64_t> system_call_count = 0;
+// The calls of a thread that sets it do not count.
 inline thread_local bool is_uncounted_thread = false;
 
 }  // namespace coflow
