@@ -29,10 +29,12 @@ Result<uint64_t> ParseUnsigned(std::string_view parameter, std::string_view text
 }
 
 HostNames::HostNames(const std::vector<HostInfo>& hosts) {
-  for (const HostInfo& host : hosts) {
-    names_[host.id] = host.name;
-    ids_[absl::AsciiStrToLower(host.name)] = host.id;
-  }
+  for (const HostInfo& host : hosts) AddHost(host);
+}
+
+void HostNames::AddHost(const HostInfo& host) {
+  if (names_.emplace(host.id, host.name).second)
+    ids_[absl::AsciiStrToLower(host.name)].push_back(host.id);
 }
 
 std::string HostNames::GetName(HostId host) const {
@@ -42,8 +44,12 @@ std::string HostNames::GetName(HostId host) const {
 
 Result<HostId> HostNames::Resolve(std::string_view name) const {
   if (name.empty()) return kUnknownHost;
-  if (const auto found = ids_.find(absl::AsciiStrToLower(std::string(name))); found != ids_.end())
-    return found->second;
+  if (const auto found = ids_.find(absl::AsciiStrToLower(std::string(name))); found != ids_.end()) {
+    if (found->second.size() == 1) return found->second.front();
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} hosts have the name {:?}; give an id from `coflow hosts`",
+                     found->second.size(), name);
+  }
   const Result<uint64_t> id = ParseUnsigned("host", name);
   if (id && *id < kUnknownHost && names_.contains(static_cast<HostId>(*id))) {
     return static_cast<HostId>(*id);

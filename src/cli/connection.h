@@ -21,6 +21,9 @@ class HostNames {
  public:
   explicit HostNames(const std::vector<HostInfo>& hosts);
 
+  // Ignores a host that it has.
+  void AddHost(const HostInfo& host);
+  [[nodiscard]] bool Contains(HostId host) const { return names_.contains(host); }
   // The name, or the id of a host that has left the cluster file.
   [[nodiscard]] std::string GetName(HostId host) const;
   // Accepts a name, or else an id. An empty string is kUnknownHost.
@@ -28,7 +31,7 @@ class HostNames {
 
  private:
   std::map<HostId, std::string> names_;
-  std::map<std::string, HostId, std::less<>> ids_;
+  std::map<std::string, std::vector<HostId>, std::less<>> ids_;  // Joiners can share a name.
 };
 
 struct Connection {

@@ -2,39 +2,16 @@
 #include <fmt/format.h>
 
 #include <set>
-#include <thread>
 
 #include "base/error.h"
 #include "base/options.h"
-#include "cli/admin.h"
 #include "cli/description.h"
+#include "cli/host_records.h"
 
 namespace coflow {
 namespace {
 
-constexpr Duration kDirectoryLoadTimeout = std::chrono::seconds(6);
-constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds(20);
 constexpr uint64_t kMaxExpectedShardCount = 1 << 20;
-
-using HostRecords = std::map<HostId, nlohmann::json>;
-
-Result<HostRecords> LoadHostRecords(AdminClient& admin) {
-  HostRecords records;
-  const Time deadline = Clock::now() + kDirectoryLoadTimeout;
-  for (HostId cursor = 0;;) {
-    const auto page = ExecuteAdmin(admin, AdminCommand::kListDirectory, {{"cursor", cursor}});
-    if (!page) return tl::unexpected(page.error());
-    if (!page->at("is_loaded").get<bool>()) {
-      if (Clock::now() > deadline)
-        return MakeError(ErrorCode::kUnavailable, "the daemon is still loading the directory");
-      std::this_thread::sleep_for(kDirectoryPollInterval);
-      continue;
-    }
-    for (const nlohmann::json& host : page->at("hosts")) records[host.at("id")] = host;
-    if (!page->contains("cursor")) return records;
-    cursor = page->at("cursor");
-  }
-}
 
 // Any user chooses the names of services and versions, so control characters are escaped.
 std::string FormatUserText(const std::string& text) {

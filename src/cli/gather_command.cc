@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "cli/description.h"
 #include "cli/file_io.h"
+#include "cli/host_records.h"
 #include "cli/open_options.h"
 #include "cli/quantity.h"
 #include "client/service_update_reader.h"
@@ -96,7 +97,7 @@ class GatherCommand final : public Command {
     }
     if (auto parsed = ParseShardIdOptions(); !parsed) return tl::unexpected(parsed.error());
     GatherEventQueue events;  // Outlives the client, whose destructor can run a callback.
-    const auto connection = Connection::Open(socket_path_);
+    auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
     const Result<> prepared = ResolveOptions(connection->hosts).and_then([this] {
       return WritesFiles() ? CreateOutputDirectory(output_directory_) : Result<>();
@@ -108,6 +109,8 @@ class GatherCommand final : public Command {
     while (true) {
       const GatherEvent event = events.WaitForEvent();
       if (const auto* reply = std::get_if<Reply>(&event)) {
+        if (reply->host != kUnknownHost && !connection->hosts.Contains(reply->host))
+          LoadJoinerNames(connection->hosts);
         const Result<> printed = PrintReply(*reply, connection->hosts.GetName(reply->host), output);
         if (!printed) return tl::unexpected(printed.error());
         continue;
@@ -131,9 +134,14 @@ class GatherCommand final : public Command {
     return !output_directory_.empty() && output_directory_ != "-";
   }
 
-  static Result<> AppendHosts(const HostNames& hosts, const std::string& names,
-                              std::vector<HostId>& ids) {
+  // The directory can be large, so it is read only for a host that is not in the cluster file.
+  void LoadJoinerNames(HostNames& hosts) {
+    if (!std::exchange(has_joiner_names_, true)) AddJoinerNames(socket_path_, hosts);
+  }
+
+  Result<> AppendHosts(HostNames& hosts, const std::string& names, std::vector<HostId>& ids) {
     for (const absl::string_view name : absl::StrSplit(names, ',', absl::SkipEmpty())) {
+      if (!hosts.Resolve({name.data(), name.size()})) LoadJoinerNames(hosts);
       const Result<HostId> host = hosts.Resolve({name.data(), name.size()});
       if (!host) return tl::unexpected(host.error());
       ids.push_back(*host);
@@ -160,7 +168,7 @@ class GatherCommand final : public Command {
     return {};
   }
 
-  Result<> ResolveShards(const HostNames& hosts) {
+  Result<> ResolveShards(HostNames& hosts) {
     for (const std::string& shard : shards_) {
       if (auto added = AppendHosts(hosts, shard, options_.shards.emplace_back()); !added)
         return added;
@@ -168,7 +176,7 @@ class GatherCommand final : public Command {
     return AppendHosts(hosts, preferred_hosts_, options_.preferred_hosts);
   }
 
-  Result<> ResolveOptions(const HostNames& hosts) {
+  Result<> ResolveOptions(HostNames& hosts) {
     if (auto resolved = ResolveShards(hosts); !resolved) return resolved;
     for (const std::string& text : metadata_texts_) {
       const size_t separator = text.find('=');
@@ -253,6 +261,7 @@ class GatherCommand final : public Command {
   std::vector<std::string> shards_;
   std::vector<std::string> shard_id_texts_;
   std::string preferred_hosts_;
+  bool has_joiner_names_ = false;
   std::vector<std::string> request_texts_;
   std::vector<std::string> request_paths_;
   std::vector<std::string> metadata_texts_;

@@ -5,6 +5,7 @@ import contextlib
 import json
 import signal
 import subprocess
+import tomllib
 
 import pytest
 from conftest import find_free_addresses, wait_until
@@ -92,6 +93,21 @@ def test_hosts_lists_the_cluster_file_while_the_directory_is_inactive(cluster):
     assert [(host["name"], host["state"]) for host in hosts] == [
         (f"host{host_id}", "unknown") for host_id in range(3)
     ]
+
+
+def test_gather_on_a_listed_host_names_joiners(cluster, cluster_directory):
+    cluster_file = tomllib.loads((cluster_directory / "cluster.toml").read_text())
+    arguments = cluster_file["hosts"][0]["address"], cluster_directory / "cluster.key"
+    with coflow.Client.join_cluster(*arguments, name="leaf") as joiner:
+        serve_shards(joiner, [4])
+
+        def prints_the_name(*shards):
+            return "leaf" in cluster.run_cli(1, "gather", "search", *shards).stdout
+
+        wait_until(lambda: prints_the_name("--shard-ids", "4"))
+        wait_until(lambda: prints_the_name("leaf", "--shard-ids", "4"))
+        with coflow.Client.join_cluster(*arguments, name="leaf"):
+            wait_until(lambda: "2 hosts" in cluster.run_cli(1, "gather", "search", "leaf").stderr)
 
 
 def test_shards_reports_too_few_replicas(joiners):

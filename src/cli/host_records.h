@@ -1,0 +1,16 @@
+// Reads the local daemon's copy of the directory.
+#pragma once
+
+#include "cli/admin.h"
+
+namespace coflow {
+
+// As in the result of AdminCommand::kListDirectory.
+using HostRecords = std::map<HostId, nlohmann::json>;
+
+// Waits while the daemon loads the directory.
+Result<HostRecords> LoadHostRecords(AdminClient& admin);
+// Adds nothing if the daemon cannot list the directory, as in release 0.6.0.
+void AddJoinerNames(const std::string& socket_path, HostNames& names);
+
+}  // namespace coflow
