@@ -117,6 +117,12 @@ struct ReceivedDatagram {
   PayloadRef* verified_reply = nullptr;
 };
 
+enum class LinkLoad : uint8_t {
+  kLight,
+  kPartitioned,  // I/O threads receive.
+  kSaturated,    // They do, and the event loop's thread is still short of CPU time.
+};
+
 class Link {
  public:
   using Handler = absl::FunctionRef<void(const ReceivedDatagram&)>;
@@ -124,8 +130,8 @@ class Link {
   // Sends what was flushed to I/O threads, and stops them.
   virtual ~Link() = default;
 
-  // Adds the link's descriptors to an epoll set, level-triggered, with data.u64 = `token`. The link
-  // changes them later, as work moves between threads. Call once, before Receive.
+  // Adds the link's descriptors to an epoll set, level-triggered, with data.u64 = `token`.
+  // Call once, before Receive.
   virtual Result<> Attach(int epoll_descriptor, uint64_t token) = 0;
 
   // See base/working_set.h.
@@ -150,6 +156,9 @@ class Link {
   // Sends what was committed. Returns when the next iteration is due at the latest, or kNever.
   virtual Time Flush(Time now) = 0;
 
+  virtual LinkLoad MeasureLoad(Time /*now*/) { return LinkLoad::kLight; }
+  // Those that Attach has added. Unless the load is always light, they may move to another set.
+  [[nodiscard]] virtual std::vector<int> ListDescriptors() const { return {}; }
   // Call after each iteration, with the time that it took. Returns by how much the I/O threads have
   // been busier than the event loop, so that the sum is the time of the slower of the two.
   virtual Duration TakeExcessBusyTime(Duration /*loop_time*/) { return {}; }

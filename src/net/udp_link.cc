@@ -76,6 +76,13 @@ void UdpLink::SetSocketWatched(bool is_watched) {
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, socket_->GetDescriptor(), &event);
 }
 
+LinkLoad UdpLink::MeasureLoad(Time now) {
+  if (!is_partitioned_) return LinkLoad::kLight;
+  // The meter still shows the saturation that has started the threads.
+  const bool is_settled = now > partition_time_ + LoadMeter::kHoldTime / 2;
+  return is_settled && saturation_.IsSaturated(now) ? LinkLoad::kSaturated : LinkLoad::kPartitioned;
+}
+
 Duration UdpLink::TakeExcessBusyTime(Duration loop_time) {
   return is_partitioned_ ? threads_->TakeExcessBusyTime(loop_time) : Duration::zero();
 }

@@ -23,6 +23,10 @@ class UdpLink final : public Link {
   [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override;
   bool RefreshAddress(HostId peer) override;
   Time Flush(Time now) override;
+  LinkLoad MeasureLoad(Time now) override;
+  [[nodiscard]] std::vector<int> ListDescriptors() const override {
+    return {event_descriptor_, socket_->GetDescriptor()};
+  }
   Duration TakeExcessBusyTime(Duration loop_time) override;
   void SetPeers(LinkPeers peers) override;
   void SetPeerAddress(HostId peer, std::string_view address) override;

@@ -5,19 +5,26 @@
 // it runs a callback or a handler. Any other thread that has a request takes the node if it is
 // free and sends the datagrams itself; otherwise it leaves the request for the loop. See
 // journal/embedded-node.md.
+//
+// While the node and the callbacks together need more than one core, a NodeThread runs the
+// iterations, and posts their replies to the loop.
 #include "runtime/embedded_node.h"
 
 #include <sys/socket.h>
 
+#include "base/available_cpus.h"
 #include "base/signal_mask.h"
 #include "client/client_impl.h"
 #include "runtime/log.h"
 #include "runtime/node_runtime.h"
+#include "runtime/node_thread.h"
 
 namespace coflow {
 namespace {
 
 constexpr Duration kDrainPollInterval = std::chrono::microseconds(200);
+// With fewer, a NodeThread would take a core from the link's threads.
+constexpr size_t kMinNodeThreadCpuCount = 4;
 
 class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this<EmbeddedNode> {
  public:
@@ -48,6 +55,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     ipc::EnlargeSendBuffer(client_socket.Get());
     const NodeLock lock(*this);
     if (!receiver_) receiver_ = std::move(receiver);
+    ++connection_count_;
     requests_.Drain([](const QueuedRequest& /*obsolete*/) {});
     if (runtime_) runtime_->ConnectLocalClient(std::move(node_socket));
     return client_socket;
@@ -92,6 +100,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     if (!StartStopping(drain_deadline)) return;
     // The loop's thread runs the node meanwhile, unless it is this thread and the deadline is past.
     while (!IsDrained()) std::this_thread::sleep_for(kDrainPollInterval);
+    if (node_thread_) node_thread_->Stop();
     const NodeLock lock(*this);
     if (const auto stopped = runtime_->ShutDown(); !stopped) {
       LogEvent(spdlog::level::err, "failed", stopped.error().message);
@@ -111,7 +120,10 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   class NodeLock {
    public:
     explicit NodeLock(EmbeddedNode& node) : node_(node) {
+      if (!node_.is_held_.exchange(true)) return;
+      ++node_.waiter_count_;
       while (node_.is_held_.exchange(true)) node_.is_held_.wait(true);
+      --node_.waiter_count_;
     }
     NodeLock(EmbeddedNode& node, std::adopt_lock_t /*tag*/) : node_(node) {}
     NodeLock(const NodeLock&) = delete;
@@ -130,6 +142,8 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   bool StartStopping(Time drain_deadline) {
     const NodeLock lock(*this);
     if (!runtime_) return false;
+    may_offload_ = false;
+    SetOffloaded(false);
     RunIteration({});
     runtime_->DisconnectLocalClient();
     runtime_->StartStopping(drain_deadline);
@@ -158,6 +172,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
 
   void ScheduleIteration() {
     if (is_iteration_scheduled_.exchange(true)) return;
+    if (is_offloaded_) return node_thread_->Wake();
     dispatcher_->Post([weak_self = weak_from_this()] {
       const auto self = weak_self.lock();
       if (!self) return;
@@ -171,7 +186,12 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
       const NodeLock lock(*this);
       if (runtime_) runtime_->NoteCallbackTime(std::exchange(callback_time_, {}));
       RunIteration(events);
-      if (!runtime_ || !runtime_->HasLocalReplies()) return;
+      if (!runtime_) return;
+      if (may_offload_ && !is_offloaded_ && runtime_->MeasureLinkLoad() == LinkLoad::kSaturated)
+        StartOffloading();
+      if (!runtime_->HasLocalReplies()) return;
+      // These replies must not overtake posted ones, nor later ones these.
+      if (node_thread_ && (is_offloaded_ || node_thread_->HasBatches())) return PostReplies();
       runtime_->TakeLocalReplies(replies_);
     }
     const Time start_time = Clock::now();
@@ -180,7 +200,54 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     callback_time_ = Clock::now() - start_time;
   }
 
-  // Needs a NodeLock.
+  void RunOnNodeThread(std::span<const epoll_event> events, Duration wait_time) {
+    // This thread would otherwise hold the node again before another has woken up.
+    while (waiter_count_ > 0) std::this_thread::yield();
+    const NodeLock lock(*this);
+    if (NodeRuntime::HasToken(events, NodeRuntime::kDriverToken)) is_iteration_scheduled_ = false;
+    runtime_->NoteCallbackTime(wait_time);
+    RunIteration(events);
+    if (runtime_->HasLocalReplies()) PostReplies();
+    if (runtime_->MeasureLinkLoad() == LinkLoad::kLight) SetOffloaded(false);
+  }
+
+  // The rest needs a NodeLock.
+
+  void StartOffloading() {
+    if (!node_thread_) {
+      auto started = NodeThread::Start(cpus_.set, NodeRuntime::kDriverToken,
+                                       std::bind_front(&EmbeddedNode::RunOnNodeThread, this));
+      if (!started) {
+        may_offload_ = false;
+        return LogEvent(spdlog::level::warn, "node_thread", started.error().message);
+      }
+      node_thread_ = std::move(*started);
+    }
+    SetOffloaded(true);
+  }
+
+  void SetOffloaded(bool is_offloaded) {
+    if (is_offloaded_.exchange(is_offloaded) == is_offloaded) return;
+    const int own_set = node_thread_->GetEpollDescriptor();
+    const int loop_set = dispatcher_->GetEpollDescriptor();
+    runtime_->MoveEventSources(is_offloaded ? loop_set : own_set,
+                               is_offloaded ? own_set : loop_set);
+  }
+
+  void PostReplies() {
+    const auto replies = std::make_shared<std::vector<ipc::ReplyMessage>>();
+    runtime_->TakeLocalReplies(*replies);
+    node_thread_->AddBatch();
+    dispatcher_->Post(
+        [weak_self = weak_from_this(), replies, connection = connection_count_.load()] {
+          const auto self = weak_self.lock();
+          if (!self) return;
+          if (connection == self->connection_count_) self->receiver_(*replies);
+          replies->clear();
+          self->node_thread_->RemoveBatch();
+        });
+  }
+
   void RunIteration(std::span<const epoll_event> events) {
     requests_.Drain([this](QueuedRequest& queued) {
       if (runtime_) runtime_->HandleLocalRequest(queued.request_id, std::move(queued.request));
@@ -192,14 +259,23 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   Inbox<QueuedRequest> requests_;
   std::atomic<bool> is_held_ = false;
   std::atomic<bool> is_iteration_scheduled_ = false;
+  std::atomic<bool> is_offloaded_ = false;  // `node_thread_` has the node's events.
+  std::atomic<int> waiter_count_ = 0;       // For a NodeLock.
+  std::atomic<uint32_t> connection_count_ = 0;
   ReplyReceiver receiver_;  // Set once, before the first request.
 
+  const AvailableCpus cpus_ = FindAvailableCpus();
+
   // Used only under a NodeLock.
+  bool may_offload_ = cpus_.count >= kMinNodeThreadCpuCount;
   std::optional<NodeRuntime> runtime_;  // Absent after Stop.
 
   // Used only by the loop's thread.
   std::vector<ipc::ReplyMessage> replies_;
   Duration callback_time_{};  // Of the last batch of replies.
+
+  // Set once, under a NodeLock and before a stop. It must end before the other members.
+  std::unique_ptr<NodeThread> node_thread_;
 };
 
 }  // namespace

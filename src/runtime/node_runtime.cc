@@ -73,6 +73,19 @@ Result<> NodeRuntime::OpenEventSources() {
   return GenerateBootId().map([this](BootId boot_id) { boot_id_ = boot_id; });
 }
 
+// An edge-triggered descriptor that has ever been signalled is ready in its new set.
+void NodeRuntime::MoveEventSources(int from_descriptor, int to_descriptor) {
+  const auto move_descriptor = [&](int descriptor, uint32_t events, uint64_t token) {
+    epoll_event event{.events = events, .data = {.u64 = token}};
+    if (epoll_ctl(to_descriptor, EPOLL_CTL_ADD, descriptor, &event) == 0)
+      epoll_ctl(from_descriptor, EPOLL_CTL_DEL, descriptor, nullptr);
+  };
+  move_descriptor(tasks_.GetDescriptor(), EPOLLIN | EPOLLET, kTaskToken);
+  move_descriptor(timer_.GetDescriptor(), EPOLLIN | EPOLLET, kTimerToken);
+  for (const int descriptor : link_->ListDescriptors())
+    move_descriptor(descriptor, EPOLLIN, kLinkToken);
+}
+
 Result<> NodeRuntime::LoadHost() {
   if (options_.join) return JoinThroughSeed();
   // A job can change its working directory before a reload.

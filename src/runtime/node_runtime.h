@@ -64,6 +64,10 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void NoteCallbackTime(Duration time) {
     node_->NoteBusyTime(time + link_->TakeExcessBusyTime(time));
   }
+  LinkLoad MeasureLinkLoad() { return link_->MeasureLoad(now_); }
+  // Moves the descriptors of the link, the timer and the tasks between two epoll sets. Those of the
+  // clients stay, and so does any that cannot move, so the driver must serve both sets.
+  void MoveEventSources(int from_descriptor, int to_descriptor);
   [[nodiscard]] bool HasLocalReplies() const { return !local_replies_.empty(); }
   // `replies` must be empty.
   void TakeLocalReplies(std::vector<ipc::ReplyMessage>& replies) { replies.swap(local_replies_); }

@@ -32,9 +32,9 @@ void ClusterTest::StartCluster(HostId host_count, double link_mbps) {
   }
 }
 
-void ClusterTest::StartEmbeddedCluster(HostId host_count, bool has_storage) {
+void ClusterTest::StartEmbeddedCluster(HostId host_count, bool has_storage, double link_mbps) {
   const auto config = BuildTestConfig({.host_count = host_count,
-                                       .link_mbps = 1000,
+                                       .link_mbps = link_mbps,
                                        .shape_links = false,
                                        .directory = directory_.GetPath()});
   WriteClusterFiles(config.value(), directory_.GetPath()).value();

@@ -35,7 +35,7 @@ class ClusterTest : public testing::Test {
   // Links are shaped if `link_mbps` is nonzero.
   void StartCluster(HostId host_count, double link_mbps = 0);
   // Each host's node runs in this process. `cluster_` stays null.
-  void StartEmbeddedCluster(HostId host_count, bool has_storage = false);
+  void StartEmbeddedCluster(HostId host_count, bool has_storage = false, double link_mbps = 1000);
   [[nodiscard]] EmbeddedOptions GetEmbeddedOptions(HostId host, bool has_storage = false) const;
   [[nodiscard]] std::filesystem::path GetSocketPath(HostId host) const;
   Client& GetClient(HostId host) { return *clients_.at(host); }

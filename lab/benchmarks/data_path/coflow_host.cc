@@ -29,6 +29,10 @@ std::unique_ptr<Client> OpenClient(const DataPathOptions& options, uint32_t host
   }
 }
 
+void SpinFor(Duration time) {
+  for (const Time end_time = Clock::now() + time; Clock::now() < end_time;) continue;
+}
+
 class CoflowHost {
  public:
   CoflowHost(const DataPathOptions& options, BenchState& state, uint32_t host, bool has_daemon)
@@ -85,7 +89,8 @@ class CoflowHost {
     gather_options_.timeout = std::max(gather->deadline - Clock::now(), FromSeconds(1e-6));
     client_->GatherAsync(
         gather_options_,
-        [query = gather->query](const Reply& reply) {
+        [this, query = gather->query](const Reply& reply) {
+          if (options_.callback_us > 0) SpinFor(FromSeconds(options_.callback_us / 1e6));
           if (!reply.error && reply.payload.GetText() != query.GetReply(reply.shard_index))
             ExitWithError(fmt::format("the reply of shard {} has other bytes", reply.shard_index));
         },

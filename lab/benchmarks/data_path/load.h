@@ -31,6 +31,7 @@ struct DataPathOptions {
   uint64_t port_buffer_bytes = 4 << 20;
   uint32_t aggregator_cpu_count = 3;
   double timeout_ms = 300;  // With a `reply_bytes` above 0.
+  double callback_us = 0;   // Of work for each reply.
   double warmup_s = 1;
   double duration_s = 1.5;
   uint64_t seed = 11;

@@ -230,6 +230,8 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(1, 300));
   app.add_option("--depth", options.depth, "Of a closed loop")->check(CLI::Range(1, 128));
   app.add_flag("--periodic", options.is_periodic, "Equal gaps instead of Poisson arrivals");
+  app.add_option("--callback-us", options.callback_us, "CPU time of a job for each reply")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_option("--mtu", options.mtu)->check(CLI::Range(1280, 9000));
   app.add_option("--link-mbps", options.link_mbps)->check(CLI::PositiveNumber);
   app.add_option("--port-buffer", options.port_buffer_bytes, "In bytes");
