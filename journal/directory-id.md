@@ -10,8 +10,8 @@ Nothing in the files' contents can show that, because a restore brings back all 
 
 ## The design
 
-`directory_id` holds a random id, the inode number and birth time of itself and of the directory, a position of the log, and whether the stop was clean.
-A start keeps the id only if both inodes match and the log reaches that position. Each part closes one case:
+`directory_id` holds a random id, the inode number and birth time of itself, the directory and the last segment, a position of the log, and whether the stop was clean.
+A start keeps the id only if the inodes match and the log reaches that position. Each part closes one case:
 
 | Part | Without it, this keeps the id |
 |---|---|
@@ -19,6 +19,7 @@ A start keeps the id only if both inodes match and the log reaches that position
 | Its birth time, or else its file handle | The same on ext4, which gives a new file the number of the one just deleted |
 | A new inode at each start, at a clean stop, and while the log advances | `cp -a backup/. data` and `rsync --inplace`, which write into the existing inode |
 | The directory's inode | A backup of hard links (`cp -al`) |
+| The segment's inode | A plain `rsync` into the directory of a daemon that crashed within a second of the backup. It skips the unchanged file, and renames a copy over the segment. With two emptied disks beside it, seed 9101 of the `disasters` mix on three hosts turned a success into a miss |
 | The log's position | A restore of the segments alone; a backup that is copied over a running daemon, which would then rewrite the file |
 
 The file is written as `directory_id-new`, synced and renamed, so after a crash the old or the new file names its own inode. On a full disk it is overwritten in place
@@ -67,5 +68,5 @@ A loop of 4 KiB overwrites with `fdatasync` had these latencies, in three altern
 These restores leave the same inodes and a consistent log, and so count as block-level rollbacks, after which the operator must delete the file:
 
 - a snapshot of a volume, a file system or a virtual machine;
-- a backup of a running daemon that is copied back in place, if the daemon crashed before its next rewrite. That follows the next commit at once, or within a second under load;
+- a backup of a running daemon that is written into the existing inodes, or that has a later segment than the file names, if the daemon crashed before its next rewrite. That follows the next commit at once, or within a second under load;
 - a copy in place, if the disk has been too full for a new file ever since the backup.

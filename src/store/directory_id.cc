@@ -4,6 +4,7 @@
 #include <array>
 #include <sstream>
 
+#include "store/log_format.h"
 #include "store/try.h"
 
 namespace coflow {
@@ -19,16 +20,19 @@ struct IdFile {
   InodeIdentity file;
   // A copy by hard links preserves the file's inode, but not this one.
   InodeIdentity directory;
+  // Of the segment at `record.position`, or zero if that is missing. A restore can replace it and
+  // skip this file, which does not change with every commit.
+  InodeIdentity segment;
 };
 
 std::string FormatIdFile(const IdFile& contents) {
   const auto& [id, position, is_stopped] = contents.record;
   const std::string text = fmt::format(
       "coflow-directory 1\nid {:016x}\nfile {:016x} {:016x}\ndirectory {:016x} {:016x}\n"
-      "log {:016x} {:016x} {:016x}\nstopped {:d}\n",
+      "segment {:016x} {:016x}\nlog {:016x} {:016x} {:016x}\nstopped {:d}\n",
       id, contents.file.number, contents.file.generation, contents.directory.number,
-      contents.directory.generation, position.segment_index, position.offset, position.salt,
-      is_stopped);
+      contents.directory.generation, contents.segment.number, contents.segment.generation,
+      position.segment_index, position.offset, position.salt, is_stopped);
   return fmt::format("{}checksum {:016x}\n", text, ComputeChecksum(std::as_bytes(std::span(text))));
 }
 
@@ -39,19 +43,22 @@ std::optional<IdFile> ParseIdFile(const std::string& text) {
   std::string keyword;  // The comparison below verifies the keywords, the version and the checksum.
   input >> std::hex >> keyword >> keyword >> keyword >> id >> keyword >> contents.file.number >>
       contents.file.generation >> keyword >> contents.directory.number >>
-      contents.directory.generation >> keyword >> position.segment_index >> position.offset >>
+      contents.directory.generation >> keyword >> contents.segment.number >>
+      contents.segment.generation >> keyword >> position.segment_index >> position.offset >>
       position.salt >> keyword >> is_stopped;
   if (id == 0 || FormatIdFile(contents) != text) return std::nullopt;
   return contents;
 }
 
-// `record` with the current inodes of the file `name` and of the directory.
+// `record` with the current inodes of the file `name`, the directory and the segment.
 Result<IdFile> BuildIdFile(FileSystem& file_system, const std::string& name,
                            const DirectoryIdRecord& record) {
   const Result<InodeIdentity> file = file_system.GetInodeIdentity(name);
   COFLOW_STORE_TRY(file);
+  const Result<InodeIdentity> segment =
+      file_system.GetInodeIdentity(FormatSegmentName(record.position.segment_index));
   return file_system.GetInodeIdentity(".").map([&](const InodeIdentity& directory) {
-    return IdFile{record, *file, directory};
+    return IdFile{record, *file, directory, segment.value_or(InodeIdentity{})};
   });
 }
 
@@ -144,8 +151,14 @@ Result<std::optional<DirectoryIdRecord>> LoadDirectoryId(FileSystem& file_system
   if (!recorded) return std::nullopt;
   const Result<IdFile> current = BuildIdFile(file_system, kDirectoryIdFileName, recorded->record);
   COFLOW_STORE_TRY(current);
-  if (recorded->file != current->file || recorded->directory != current->directory)
+  // A compaction can have removed the segment since the file was written.
+  const bool is_segment_replaced = recorded->segment != InodeIdentity{} &&
+                                   current->segment != InodeIdentity{} &&
+                                   recorded->segment != current->segment;
+  if (recorded->file != current->file || recorded->directory != current->directory ||
+      is_segment_replaced) {
     return std::nullopt;
+  }
   return recorded->record;
 }
 

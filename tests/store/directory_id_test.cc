@@ -109,6 +109,21 @@ TEST_F(DirectoryIdTest, CopyInPlaceFromWithinAnIntervalGetsANewIdAfterIt) {
   EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kReplaced);
 }
 
+// `rsync` skips the unchanged id file, and replaces the segment by a rename.
+TEST_F(DirectoryIdTest, ReplacedSegmentGetsANewIdWithinAnInterval) {
+  Append(1, "record");
+  ASSERT_TRUE(Sync());
+  const std::vector<std::byte> id_file = ReadFile(kDirectoryIdFileName);
+  const std::vector<std::byte> segment = ReadFile(FormatSegmentName(1));
+  Append(2, "record");
+  ASSERT_TRUE(Sync());
+  ASSERT_EQ(ReadFile(kDirectoryIdFileName), id_file);
+  ASSERT_TRUE(disk->Open("copy", OpenMode::kCreate).value()->Write(0, std::array{Bytes(segment)}));
+  ASSERT_TRUE(disk->Rename("copy", FormatSegmentName(1)));
+  EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kReplaced);
+  EXPECT_EQ(ReplayContents(*store).size(), 1);
+}
+
 TEST_F(DirectoryIdTest, OlderLogBesideTheCurrentIdFileGetsANewId) {
   CommitRecord(1);
   const std::vector<std::byte> segment = ReadFile(FormatSegmentName(1));
