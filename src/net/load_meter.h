@@ -6,9 +6,9 @@
 
 namespace coflow {
 
-// Decides whether one direction of the link is worth a thread. It estimates CPU time from counts,
-// because elapsed time would include preemption and start threads on an oversubscribed machine.
-// See journal/io-threads.md.
+// Decides whether one direction of the link is worth the I/O threads. It estimates CPU time from
+// counts, because elapsed time would include preemption and start threads on an oversubscribed
+// machine. See journal/io-threads.md.
 class LoadMeter {
  public:
   static constexpr Duration kHoldTime = std::chrono::milliseconds(50);

@@ -78,9 +78,7 @@ void UdpLink::SetSocketWatched(bool is_watched) {
 
 LinkLoad UdpLink::MeasureLoad(Time now) {
   if (!is_partitioned_) return LinkLoad::kLight;
-  // The meter still shows the saturation that has started the threads.
-  const bool is_settled = now > partition_time_ + LoadMeter::kHoldTime / 2;
-  return is_settled && saturation_.IsSaturated(now) ? LinkLoad::kSaturated : LinkLoad::kPartitioned;
+  return partitioned_saturation_.IsSaturated(now) ? LinkLoad::kSaturated : LinkLoad::kPartitioned;
 }
 
 Duration UdpLink::TakeExcessBusyTime(Duration loop_time) {
@@ -152,7 +150,8 @@ bool UdpLink::ReceiveInline(Time end_time, Handler handler) {
 
 // After a change, the sockets that had the earlier datagrams are read first.
 void UdpLink::ReceiveFromThreads(Time end_time, Handler handler) {
-  if (is_partitioned_ && ReceiveInline(end_time, handler)) has_unpartitioned_backlog_ = false;
+  const bool may_be_readable = has_unpartitioned_backlog_ || !threads_->NeedsDelivery();
+  if (may_be_readable && ReceiveInline(end_time, handler)) has_unpartitioned_backlog_ = false;
   if (has_unpartitioned_backlog_) return;
   size_t count = 0;
   size_t byte_count = 0;

@@ -99,6 +99,8 @@ class UdpLink final : public Link {
   LoadMeter send_load_{std::chrono::microseconds(10)};
   SaturationMeter saturation_{std::chrono::milliseconds(10), 0.8};
   SaturationMeter sustained_saturation_{std::chrono::milliseconds(500), 0.97};
+  // A loop with more time makes shorter iterations, so any lower share is normal in a burst.
+  SaturationMeter partitioned_saturation_{std::chrono::milliseconds(50), 0.97};
   LoadMeter partition_load_{std::chrono::microseconds(1)};
   bool is_send_offloaded_ = false;
   bool is_partitioned_ = false;

@@ -15,7 +15,7 @@ namespace coflow {
 namespace {
 
 struct Settings {
-  uint32_t io_thread_count = 2;
+  uint32_t io_thread_count = LinkOptions().io_thread_count;
   size_t plaintext_bytes = 1439;
   uint64_t window = 1024;
   int work_ns = 0;
@@ -146,7 +146,7 @@ void RunBenchmark(const Settings& settings) {
 int main(int argc, char** argv) try {
   coflow::Settings settings;
   CLI::App app("Measures the link between two event loops on the loopback interface");
-  app.add_option("--io-threads", settings.io_thread_count)->check(CLI::Range(0, 2));
+  app.add_option("--io-threads", settings.io_thread_count)->check(CLI::Range(0, 16));
   app.add_option("--size", settings.plaintext_bytes, "Plaintext bytes")->check(CLI::Range(8, 1439));
   app.add_option("--window", settings.window, "Unacknowledged datagrams")
       ->check(CLI::Range(1, 4096));
