@@ -14,6 +14,8 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 
 ## Gathers
 
+- [Spreading the directory](directory-dissemination.md)
+- [Joining without a cluster file](joining.md)
 - [Scheduling the shards' workers](worker-scheduling.md)
 - [Choosing replicas, moving calls and hedging](replica-choice.md)
 - [When a gather's requests leave, and what they grant](gather-requests.md)

@@ -165,6 +165,14 @@ These come from reading the code, and have no test yet.
 - A gather whose reply is announced is always planned, so thousands of such gathers still lengthen each poll of the port.
   The limit of 256 planned gathers was measured only in the simulator.
 
+## The directory
+
+- A deploy that restarts 2,000 joiners in a minute takes 53 datagrams a second a host, and 3,800 on a single seed, which serves every load. The handshakes of their leads are extra.
+- Every host gets every record, four times. Records of several KiB that change often would exceed those rates.
+- An active directory never becomes inactive again, unless all hosts restart at once.
+- A host keeps about 400 bytes for each joiner id that it has met, since its replay protection needs them.
+- The campaigns have no joiners. `JoinerFaultTest` covers them on a network without ports.
+
 ## Interfaces
 
 - A notice waits for a running callback of a C or C++ job, unless the job allows concurrent notices. With 4 busy threads for each CPU and

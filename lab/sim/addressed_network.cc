@@ -35,6 +35,7 @@ void Machine::StartNode(HostId host, bool is_joiner) {
     options.boot_id = options.get_verified_boot_id(host);
   }
   host_ = host;
+  is_joiner_ = is_joiner;
   boot_id_ = options.boot_id;
   replies_.clear();
   answers_.clear();
@@ -122,7 +123,7 @@ std::vector<ListedHost> Machine::ListHosts() const {
 
 Machine::PeerAddress& Machine::GetPeerAddress(HostId peer) {
   PeerAddress& address = addresses_[peer];
-  if (!address.configured && host_ < kFirstJoinerId && network_.membership_->Contains(peer))
+  if (!address.configured && !is_joiner_ && network_.membership_->Contains(peer))
     address = {peer, peer};
   return address;
 }

@@ -85,6 +85,7 @@ class Machine final : private Environment {
   size_t index_;
   HostId host_ = kUnknownHost;
   BootId boot_id_ = 0;
+  bool is_joiner_ = false;
   bool is_paused_ = false;
   uint64_t sent_count_ = 0;
   uint64_t conflict_count_ = 0;

@@ -52,6 +52,8 @@ struct Membership {
     const auto found = recovery_ids.find(host);
     return found == recovery_ids.end() ? 0 : found->second;
   }
+  // No joiner may have such an id.
+  [[nodiscard]] bool IsReserved(HostId host) const { return Contains(host) || IsRemoved(host); }
   [[nodiscard]] double GetShareWeight(uint32_t uid) const {
     const auto found = share_weights.find(uid);
     return found == share_weights.end() ? 1 : found->second;

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/options.h"
 #include "cli/description.h"
 #include "cli/host_records.h"
 
@@ -48,19 +47,17 @@ class HostsCommand final : public DaemonCommand {
     auto records = LoadHostRecords(admin);
     if (!records) return tl::unexpected(records.error());
     const bool is_active = !records->empty();
-    std::set<HostId> listed_hosts;
     if (!info.value("is_joiner", false)) {
       const auto listing = ExecuteAdmin(admin, AdminCommand::kListHosts);
       if (!listing) return tl::unexpected(listing.error());
       for (const nlohmann::json& host : listing->at("hosts")) {
-        listed_hosts.insert(host.at("id").get<HostId>());
         records->try_emplace(host.at("id"), host);
       }
     }
     std::vector<std::vector<std::string>> rows{
         {"ID", "NAME", "ADDRESS", "RACK", "ZONE", "KIND", "STATE", "SHARDS"}};
     for (const auto& [id, record] : *records) {
-      const bool is_joiner = id >= kFirstJoinerId && !listed_hosts.contains(id);
+      const bool is_joiner = record.value("is_joiner", false);
       const char* state = !record.contains("is_suspected") ? (is_active ? "absent" : "unknown")
                           : record.at("is_suspected")      ? "suspected"
                                                            : "live";

@@ -57,7 +57,8 @@ class Environment {
 
   // The directory has this "host:port" for `peer`, which is not in the cluster file.
   virtual void SetPeerAddress(HostId /*peer*/, std::string_view /*address*/) {}
-  // This joiner must give up its id to the one at `address`. The driver must replace the node.
+  // This joiner must give up its id to the joiner at `address`, or to a host of the cluster file if
+  // that is empty. The driver must replace the node.
   virtual void ReportIdConflict(std::string_view /*address*/) {}
 
   virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;

@@ -258,7 +258,7 @@ void Node::NoteSocketDelay(Time now, Duration delay) {
 void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership) {
   impl_->services.now = now;
   impl_->services.options.membership = std::move(membership);
-  impl_->peers.StartHandshakes();
+  impl_->peers.HandleMembership();
   impl_->directory.HandleMembership();
   if (impl_->stored) impl_->stored->HandleMembership();
 }

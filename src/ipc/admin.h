@@ -60,7 +60,8 @@ enum class AdminCommand : uint8_t {
   // Erases every orphan that has the coflow and the receiver of the argument "copy".
   kPruneOrphans,
   // One page of the directory. Optional argument: "cursor", from the previous page. Result:
-  // {"hosts": [{"id", "name", "address", "rack", "zone", "is_suspected", "registrations":
+  // {"hosts": [{"id", "name", "address", "rack", "zone", "is_joiner", "is_suspected",
+  // "registrations":
   // [{"service", "owner_uid", "version", "weight", "shard_ids"}]}], "is_loaded"}, with a "cursor"
   // unless it is the last page. Only root and the daemon's user see other users' registrations.
   kListDirectory,

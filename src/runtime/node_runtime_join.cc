@@ -21,6 +21,7 @@ nlohmann::json DescribeHost(const ListedHost& host, absl::FunctionRef<bool(uint3
                       {"address", record.address},
                       {"rack", record.labels.rack},
                       {"zone", record.labels.zone},
+                      {"is_joiner", record.is_joiner},
                       {"is_suspected", host.is_suspected},
                       {"registrations", nlohmann::json::array()}};
   for (const ShardRegistration& registration : record.registrations) {
@@ -103,9 +104,11 @@ void NodeRuntime::HandleJoinRequest(const ReceivedDatagram& datagram) {
 }
 
 void NodeRuntime::ReportIdConflict(std::string_view address) {
-  LogEvent(spdlog::level::warn, "id_conflict",
-           fmt::format("the host at {:?} has joined with id {} too; this one takes another id",
-                       address, host_.id));
+  LogEvent(
+      spdlog::level::warn, "id_conflict",
+      fmt::format("{} has id {} too; this host takes another id",
+                  address.empty() ? "the cluster file" : fmt::format("the joiner at {:?}", address),
+                  host_.id));
   tasks_.Post([this, boot_id = boot_id_] {
     if (stop_phase_ != StopPhase::kRunning || boot_id != boot_id_) return;
     if (const Result<> result = TakeAnotherId(); !result)

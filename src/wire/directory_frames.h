@@ -21,6 +21,7 @@ enum class RecordState : uint8_t {
   kLive,
   kSuspected,  // Another host has found it silent, or it has stopped and is expected to restart.
   kDeparted,   // A joiner has stopped.
+  kRefused,    // A joiner has an id that a cluster file lists, and must take another.
 };
 
 // Of two versions of one host's record, the greater replaces the other.
@@ -34,7 +35,7 @@ struct RecordVersion {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(sequence, Fixed64{boot_id}, state);
-    codec.Require(sequence < uint64_t{1} << 62 && state <= RecordState::kDeparted);
+    codec.Require(sequence < uint64_t{1} << 62 && state <= RecordState::kRefused);
   }
 };
 

@@ -47,12 +47,14 @@ struct HostRecord {
   // The wall clock at the host's start. Of two joiners with one id, the earlier keeps it.
   int64_t start_unix_seconds = 0;
   std::vector<ShardRegistration> registrations;
+  bool is_joiner = false;
 
   bool operator==(const HostRecord&) const = default;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(name, address, labels.rack, labels.zone, link_kbps, start_unix_seconds, registrations);
+    SerializeFlags(codec, is_joiner);
     codec.Require(link_kbps > 0);
   }
 };

@@ -21,6 +21,7 @@ enum class Capability : uint8_t {
   kDirectory,     // The frames of directory_frames.h, and joiners.
   // The directory is in use. A node sets this bit from then on; it is not in kOwnCapabilities.
   kActiveDirectory,
+  kJoiner,  // The host is not in a cluster file. Only such a host sets this bit.
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {

@@ -88,6 +88,20 @@ TEST_F(JoinerTest, StoredCoflowsOnOrToAJoinerAreRefused) {
   RunCoflow(MakeAllToAll(3, 5000));
 }
 
+TEST_F(JoinerTest, GivesUpItsIdWhenTheClusterFileListsIt) {
+  StartCluster(2);
+  const auto joiner = Join(UseCluster(0)).value();
+  const HostId id = joiner->GetHostId();
+  ServeShard(*joiner, 0);
+  ASSERT_TRUE(WaitUntil([&] { return GatherShards(GetClient(0), 1); }));
+  EditConfig([&](ClusterConfig& config) {
+    config.hosts.push_back({.id = id, .name = "added", .address = DrawAddress()});
+  });
+  ASSERT_TRUE(IsOk(ExecuteAdmin(0, AdminCommand::kReload)));
+  EXPECT_TRUE(
+      WaitUntil([&] { return joiner->GetHostId() != id && GatherShards(GetClient(0), 1); }));
+}
+
 TEST_F(JoinerTest, ErrorsNameTheSeedAndTheKeyFile) {
   const std::string seed = DrawAddress();
   EXPECT_TRUE(HasError(Join(seed), ErrorCode::kUnavailable, seed));

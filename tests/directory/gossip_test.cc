@@ -1,3 +1,4 @@
+#include "core/directory/gossip_rings.h"
 #include "directory/directory_fixture.h"
 
 namespace coflow {
@@ -167,6 +168,21 @@ TEST_F(DirectoryTest, RestartedLeadHoldsItsGatherWhileItsPeersAreSlow) {
   for (size_t index = 1; index < 5; ++index) GetMachine(index).SetPaused(false);
   network->RunFor(2s);
   EXPECT_EQ(SummarizeGather(*replies).status, Status::kComplete);
+}
+
+// In a small cluster, one host can be another's predecessor on every ring.
+TEST(GossipRingsTest, NoHostOfASmallClusterHasOnlyOneSource) {
+  for (HostId first_host = 0; first_host < 1000; ++first_host) {
+    const HostId end_host = first_host + 3 + first_host % 6;
+    std::map<HostId, int> source_counts;
+    for (HostId host = first_host; host < end_host; ++host) {
+      GossipRings rings(host);
+      for (HostId other_host = first_host; other_host < end_host; ++other_host)
+        rings.AddHost(other_host);
+      for (const HostId successor : rings.ListSuccessors()) ++source_counts[successor];
+    }
+    for (HostId host = first_host; host < end_host; ++host) ASSERT_GT(source_counts[host], 1);
+  }
 }
 
 TEST_F(DirectoryTest, RestartedHostKeepsItsShardsListedAndLoadsTheOthers) {

@@ -77,6 +77,43 @@ TEST_F(DirectoryTest, JoinerWithTheIdOfARunningOneTakesAnother) {
   ExpectCompleteGather(GetMachine(7), MakeShardIds(10));
 }
 
+// A seed that is a joiner does not know the cluster file, and can offer one of its ids.
+TEST_F(DirectoryTest, JoinerNeverAnswersForAListedHostThatIsDown) {
+  Start({.listed_count = 4});
+  GetMachine(3).Kill();
+  for (int count = 0; count < 20; ++count) network->AddMachine().Join(&GetMachine(0));
+  network->RunFor(10s);
+  Machine& joiner = network->AddMachine();
+  joiner.Join(&GetMachine(10), 3);
+  Serve(joiner.GetIndex(), {});
+  joiner.ContactSeed(GetMachine(1));
+  for (int step = 0; step < 100; ++step) {
+    const auto replies = GetMachine(1).Submit(GatherRequest{.service = AddressedNetwork::kService,
+                                                            .deadline = network->GetTime() + 10ms,
+                                                            .timeout = 10ms,
+                                                            .shards = {{3}},
+                                                            .requests = {MemoryPayload::Copy({})}});
+    network->RunFor(20ms);
+    ASSERT_THAT(SummarizeGather(*replies).replies, testing::IsEmpty());
+  }
+  EXPECT_GE(joiner.GetHostId(), kFirstJoinerId);
+  EXPECT_TRUE(HasConverged()) << DescribeViews();
+}
+
+TEST_F(DirectoryTest, JoinerGivesUpAListedIdWithoutMeetingAListedHost) {
+  Start({.listed_count = 2});
+  GetMachine(1).Kill();
+  for (int count = 0; count < 100; ++count) network->AddMachine().Join(&GetMachine(0));
+  network->RunFor(10s);
+  Machine& joiner = network->AddMachine();
+  network->is_blocked = [&](size_t source, size_t destination) {
+    return source == joiner.GetIndex() && destination == 0;
+  };
+  joiner.Join(&GetMachine(10), 1);
+  network->RunFor(2s);
+  EXPECT_GE(joiner.GetHostId(), kFirstJoinerId);
+}
+
 TEST_F(DirectoryTest, JoinerRefusesStoredCoflows) {
   Start({}, 1);
   const auto replies = GetMachine(0).Submit(StatusRequest{});

@@ -25,6 +25,7 @@ Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& pe
               [this](PullResult result) { HandlePullEnd(result); }) {
   const NodeOptions& options = services.options;
   if (options.joiner_link_mbps) {
+    peers.AddCapability(Capability::kJoiner);
     // The driver reports the seeds before the first Poll.
     Activate(std::nullopt);
     load_timer_.Set(services.now);

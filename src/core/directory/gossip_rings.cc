@@ -45,14 +45,14 @@ bool GossipRings::UpdateNeighbours(HostId host) {
 }
 
 bool GossipRings::AddHost(HostId host) {
-  return host != own_host_ && hosts_.insert(host).second && UpdateNeighbours(host);
+  const bool was_small = IsSmall();
+  return host != own_host_ && hosts_.insert(host).second && (UpdateNeighbours(host) || was_small);
 }
 
 bool GossipRings::RemoveHost(HostId host) {
-  if (hosts_.erase(host) == 0 ||
-      std::ranges::count(successors_, host) + std::ranges::count(predecessors_, host) == 0) {
-    return false;
-  }
+  if (hosts_.erase(host) == 0) return false;
+  if (std::ranges::count(successors_, host) + std::ranges::count(predecessors_, host) == 0)
+    return IsSmall();
   ResetNeighbours();
   for (const HostId other_host : hosts_) UpdateNeighbours(other_host);
   return true;

@@ -28,8 +28,10 @@ class GossipRings {
 
   // Without this host.
   [[nodiscard]] size_t GetHostCount() const { return hosts_.size(); }
-  // Each host once.
-  [[nodiscard]] Neighbours ListSuccessors() const { return ListDistinctHosts(successors_); }
+  // Each host once. In a small cluster, where the rings often coincide, all hosts are successors.
+  [[nodiscard]] Neighbours ListSuccessors() const {
+    return IsSmall() ? Neighbours(hosts_.begin(), hosts_.end()) : ListDistinctHosts(successors_);
+  }
   [[nodiscard]] Neighbours ListPredecessors() const { return ListDistinctHosts(predecessors_); }
   // Requires another host.
   [[nodiscard]] HostId GetSuccessor(size_t ring) const { return successors_[ring]; }
@@ -37,6 +39,7 @@ class GossipRings {
  private:
   using HostsByRing = std::array<HostId, kRingCount>;
 
+  [[nodiscard]] bool IsSmall() const { return hosts_.size() < 2 * kRingCount; }
   [[nodiscard]] Neighbours ListDistinctHosts(const HostsByRing& hosts) const;
   void ResetNeighbours();
   bool UpdateNeighbours(HostId host);

@@ -27,6 +27,10 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
                             std::vector<std::byte> bytes) {
   const std::optional<HostRecord> record = DecodeHostRecord(bytes);
   if (version.state == RecordState::kLive && !record) return false;
+  if (record && record->is_joiner && services_.options.membership->IsReserved(host)) {
+    RefuseJoiner(host, version);
+    return true;
+  }
   ++services_.metrics.directory_changes;
   StoredRecord& stored = store_.SetVersion(services_.now, host, version);
   if (version.state == RecordState::kSuspected) {
@@ -38,13 +42,21 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
     stored.is_listed = stored.IsLive();
     ListRecord(host, std::exchange(stored.bytes, std::move(bytes)), record ? &*record : nullptr);
   }
-  if (version.state == RecordState::kDeparted) {
+  if (version.state >= RecordState::kDeparted) {
     if (seeds_.contains(host)) lost_hosts_.insert(host);
     tombstones_.emplace_back(services_.now, host);
     expiry_timer_.SetIfEarlier(services_.now + kTombstoneLifetime);
   }
   SetOnRings(host, stored.IsLive());
   return true;
+}
+
+void HostTable::RefuseJoiner(HostId host, RecordVersion version) {
+  version.state = RecordState::kRefused;
+  MergeRecord(host, version, {});
+  pusher_.QueueRecord(host, services_.options.host);
+  // The host of the cluster file may only have been cut off.
+  if (services_.options.membership->Contains(host)) lost_hosts_.insert(host);
 }
 
 void HostTable::ListRecord(HostId host, Bytes old_bytes, const HostRecord* record) {
@@ -75,13 +87,20 @@ void HostTable::SetOnRings(HostId host, bool is_on_rings) {
 }
 
 void HostTable::HandleMembership() {
+  std::vector<std::pair<HostId, RecordVersion>> refused_joiners;
   store_.VisitRecords(~BucketSet{0}, 0, [&](HostId host, const StoredRecord& stored) {
-    if (stored.is_listed && services_.MayBePeer(host) != services_.published_hosts.Contains(host)) {
+    if (stored.is_listed && host >= kFirstJoinerId &&
+        services_.options.membership->IsReserved(host) &&
+        DecodeHostRecord(stored.bytes)->is_joiner) {
+      refused_joiners.emplace_back(host, stored.version);
+    } else if (stored.is_listed &&
+               services_.MayBePeer(host) != services_.published_hosts.Contains(host)) {
       const std::optional<HostRecord> record = DecodeHostRecord(stored.bytes);
       ListRecord(host, stored.bytes, &*record);
     }
     return true;
   });
+  for (const auto& [host, version] : refused_joiners) RefuseJoiner(host, version);
   absl::erase_if(lost_hosts_, [&](HostId host) { return !services_.MayBePeer(host); });
 }
 

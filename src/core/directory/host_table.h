@@ -48,6 +48,8 @@ class HostTable {
 
   // Replaces what look-ups show of `host`, which is now `record` or nothing.
   void ListRecord(HostId host, Bytes old_bytes, const HostRecord* record);
+  // Spreads a tombstone, from which the joiner learns that it must take another id.
+  void RefuseJoiner(HostId host, RecordVersion version);
   void SetOnRings(HostId host, bool is_on_rings);
   void ExpireRecords();
 

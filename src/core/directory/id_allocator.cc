@@ -13,8 +13,7 @@ constexpr Duration kOfferLifetime = 10s;
 
 bool IdAllocator::IsFree(HostId host, std::string_view address, uint64_t hash) const {
   const Membership& membership = *services_.options.membership;
-  if (host == services_.options.host || membership.Contains(host) || membership.IsRemoved(host))
-    return false;
+  if (host == services_.options.host || membership.IsReserved(host)) return false;
   if (const auto offer = offers_.find(host); offer != offers_.end() &&
                                              offer->second.address_hash != hash &&
                                              services_.now < offer->second.expiry) {

@@ -42,6 +42,7 @@ HostRecord OwnRecord::BuildRecord() const {
                     std::max<uint64_t>(link_kbps, 1), options.start_unix_seconds};
   for (const auto& [id, registration] : registrations_)
     record.registrations.push_back(registration);
+  record.is_joiner = options.joiner_link_mbps.has_value();
   return record;
 }
 
@@ -89,8 +90,9 @@ bool OwnRecord::MustYieldId(const RecordVersion& version, const HostRecord& riva
   const NodeOptions& options = services_.options;
   const bool has_answered = version.boot_id == rival_version_.boot_id &&
                             rival_version_.sequence < sequence_ && version.sequence > sequence_;
-  if (!options.joiner_link_mbps || (rival.address == options.identity.address && !has_answered))
-    return false;
+  if (!options.joiner_link_mbps) return false;
+  if (!rival.is_joiner) return true;
+  if (rival.address == options.identity.address && !has_answered) return false;
   return state_ == State::kLoading || std::pair(rival.start_unix_seconds, version.boot_id) <
                                           std::pair(options.start_unix_seconds, options.boot_id);
 }
@@ -98,9 +100,12 @@ bool OwnRecord::MustYieldId(const RecordVersion& version, const HostRecord& riva
 void OwnRecord::HandleRival(const RecordVersion& version, Bytes bytes) {
   if (state_ == State::kWithdrawn) return;
   const std::optional<HostRecord> rival = DecodeHostRecord(bytes);
-  if (rival && MustYieldId(version, *rival)) {
+  const bool is_refused = version.state == RecordState::kRefused &&
+                          version.boot_id == services_.options.boot_id &&
+                          services_.options.joiner_link_mbps;
+  if (is_refused || (rival && MustYieldId(version, *rival))) {
     state_ = State::kWithdrawn;
-    return services_.environment.ReportIdConflict(rival->address);
+    return services_.environment.ReportIdConflict(rival && rival->is_joiner ? rival->address : "");
   }
   rival_version_ = std::max(rival_version_, version);
   if (state_ == State::kLoading) {

@@ -32,7 +32,7 @@ void PublicationTracker::HandleEcho(HostId peer, uint64_t sequence) {
   for (Publication& publication : publications_) {
     auto& echo_hosts = publication.echo_hosts;
     if (publication.sequence > sequence || std::ranges::count(echo_hosts, peer) > 0) continue;
-    if (echo_hosts.size() < kRingCount) echo_hosts.push_back(peer);
+    if (echo_hosts.size() < 2 * kRingCount) echo_hosts.push_back(peer);
     Duration delay = services_.now - publication.push_time + kPublicationMargin;
     if (echo_hosts.size() < predecessor_count) delay *= kFirstEchoFactor;
     if (pusher_.IsBatching()) delay += 2 * kPushInterval;

@@ -335,6 +335,8 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
       entry.nonce != 0 && (frame.nonce == entry.nonce || answers_configured_address);
   const bool is_new_incarnation = entry.boot_id != origin.boot_id;
   if (is_new_incarnation && !is_fresh) return;
+  if (is_new_incarnation && HasReservedId(origin.peer, frame.capabilities))
+    return RefuseJoiner(origin, frame);
   const bool has_restarted = is_new_incarnation && entry.boot_id != 0;
   if (is_new_incarnation) AdoptIncarnation(origin, frame);
   if (is_fresh && entry.address_probe_time && frame.ping_time >= *entry.address_probe_time) {
@@ -368,6 +370,29 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (is_new_incarnation) on_incarnation_(origin.peer, has_restarted);
   path_mtu_prober_.HandlePong(origin.peer, frame, is_fresh);
   if (is_fresh) retry_limiter_.HandlePong(origin.peer, frame.ping_time);
+}
+
+bool Peers::HasReservedId(HostId peer, uint64_t capabilities) const {
+  return (capabilities & GetCapabilityBit(Capability::kJoiner)) != 0 &&
+         services_.options.membership->IsReserved(peer);
+}
+
+// The joiner accepts the refusal only from a host that it has verified.
+void Peers::RefuseJoiner(const DatagramOrigin& origin, const PongFrame& frame) {
+  if (frame.ping) HandlePing(origin, *frame.ping);
+  transmitter_.SendAlone(
+      origin.peer,
+      RecordFrame{origin.peer, {.boot_id = origin.boot_id, .state = RecordState::kRefused}},
+      /*to_source_address=*/true);
+}
+
+void Peers::HandleMembership() {
+  for (auto& [peer, entry] : peers_) {
+    if (!HasReservedId(peer, entry.capabilities)) continue;
+    --services_.metrics.verified_peers;
+    entry = {.has_answered_other_incarnation = true};
+  }
+  StartHandshakes();
 }
 
 void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& frame) {

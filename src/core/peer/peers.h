@@ -52,6 +52,8 @@ class Peers final : private HandshakePacer::Delegate {
   void AnnounceShutdown();
   // Tells every peer that does not know this incarnation about it.
   void StartHandshakes() { handshake_pacer_.Start(); }
+  // Call after the cluster file has changed. It forgets the joiners whose ids the file now has.
+  void HandleMembership();
   // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause, or
   // segmentation offload.
   void CheckPathMtu(HostId peer);
@@ -213,6 +215,9 @@ class Peers final : private HandshakePacer::Delegate {
   void HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plaintext);
   void HoldDatagram(const DatagramOrigin& origin, Bytes plaintext);
   void AcceptHeldDatagrams(HostId peer);
+  // Whether `peer` is a joiner, but its id belongs to a host of the cluster file.
+  [[nodiscard]] bool HasReservedId(HostId peer, uint64_t capabilities) const;
+  void RefuseJoiner(const DatagramOrigin& origin, const PongFrame& frame);
   void AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& frame);
   void SendConfirmationProbes();
   void ReportDuplicateHost(HostId host);
