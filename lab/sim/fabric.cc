@@ -152,10 +152,6 @@ void Fabric::Propagate(Link& link) {
     arrival = std::max(link.last_arrival, arrival + DrawJitter(datagram->source, arrival));
     link.last_arrival = arrival;
   }
-  if (options_.zone_count > 1 &&
-      datagram->source % options_.zone_count != datagram->destination % options_.zone_count) {
-    arrival += options_.zone_rtt / 2;
-  }
   const ImpairmentVerdict verdict =
       link.impairments.JudgeOutgoing(datagram->destination, datagram->size + kEnvelopeBytes);
   if (verdict.copy_count == 0) {

@@ -31,9 +31,6 @@ struct FabricOptions {
   // and downlink each have the rate and the buffer of rack_size / rack_oversubscription host ports.
   uint32_t rack_size = 0;
   double rack_oversubscription = 4;
-  // Host i is in zone i modulo zone_count. A round trip between two zones takes zone_rtt longer.
-  uint32_t zone_count = 1;
-  Duration zone_rtt{};
 };
 
 // The hosts that one event queue simulates: those whose id modulo `count` is `index`.

@@ -32,6 +32,7 @@ void VisitFields(Value& impairments, Visitor visit) {
   visit("path_mbps", impairments.path_mbps);
   visit("blocked_destinations", impairments.blocked_destinations);
   visit("blocked_sources", impairments.blocked_sources);
+  visit("nearby_destinations", impairments.nearby_destinations);
 }
 
 template <typename T>
@@ -124,6 +125,7 @@ void ImpairmentModel::SetImpairments(Impairments impairments) {
   impairments_ = std::move(impairments);
   std::ranges::sort(impairments_.blocked_destinations);
   std::ranges::sort(impairments_.blocked_sources);
+  std::ranges::sort(impairments_.nearby_destinations);
   is_active_ = impairments_ != Impairments{};
 }
 
@@ -146,7 +148,8 @@ ImpairmentVerdict ImpairmentModel::DrawVerdict(HostId destination, size_t udp_pa
   ImpairmentVerdict verdict{.copy_count = draw_event(faults.duplication) ? 2 : 1};
   for (int index = 0; index < verdict.copy_count; ++index) {
     Duration& delay = verdict.delays[index];
-    delay = faults.delay + std::chrono::duration_cast<Duration>(faults.jitter * DrawUniform());
+    delay = std::chrono::duration_cast<Duration>(faults.jitter * DrawUniform());
+    if (!std::ranges::binary_search(faults.nearby_destinations, destination)) delay += faults.delay;
     if (draw_event(faults.reordering)) delay += faults.reorder_delay;
   }
   if (draw_event(faults.corruption)) {

@@ -27,6 +27,7 @@ struct Impairments {
   // A peer in one list is a one-way partition; in both, a two-way partition.
   std::vector<HostId> blocked_destinations;
   std::vector<HostId> blocked_sources;
+  std::vector<HostId> nearby_destinations;  // `delay` does not apply to these.
 
   bool operator==(const Impairments&) const = default;
 };
@@ -34,9 +35,9 @@ struct Impairments {
 Result<> ValidateImpairments(const Impairments& impairments);
 
 // A JSON object with the keys delay_us, jitter_us, reorder_delay_us, loss, duplication, reordering,
-// corruption, path_mtu, path_mbps, blocked_destinations and blocked_sources. An absent key has its
-// default, so
-// "{}" heals everything. DecodeImpairments validates, and refuses unknown keys.
+// corruption, path_mtu, path_mbps, blocked_destinations, blocked_sources and nearby_destinations.
+// An absent key has its default, so "{}" heals everything. DecodeImpairments validates, and refuses
+// unknown keys.
 std::string EncodeImpairments(const Impairments& impairments);
 Result<Impairments> DecodeImpairments(std::string_view json);
 

@@ -127,7 +127,8 @@ TEST_F(ShardIdTest, PreferredHostsGetTheCallsUntilTheyFail) {
   }
 }
 
-// Hosts 0 to 2 lead, one in each zone. Each other host serves one shard.
+// Hosts 0 to 2 lead, one in each zone, and the zones are 5 ms apart. Each other host serves one
+// shard.
 class ZoneTest : public ShardIdTest, public testing::WithParamInterface<int> {
  protected:
   struct Tally {
@@ -140,9 +141,13 @@ class ZoneTest : public ShardIdTest, public testing::WithParamInterface<int> {
   // The parameter is the number of a shard's replicas in each zone.
   void SetUp() override {
     const size_t host_count = 3 + 3 * kShardCount * GetParam();
-    StartCluster({.host_count = host_count,
-                  .fabric = {.link_mbps = 10'000, .zone_count = 3, .zone_rtt = 10ms}},
-                 /*zone_count=*/3);
+    StartCluster({.host_count = host_count, .fabric = {.link_mbps = 10'000}}, /*zone_count=*/3);
+    for (size_t host = 0; host < host_count; ++host) {
+      Impairments impairments{.delay = 5ms};
+      for (size_t peer = host % 3; peer < host_count; peer += 3)
+        impairments.nearby_destinations.push_back(peer);
+      cluster->GetFabric().SetImpairments(host, impairments);
+    }
     for (HostId host = 3; host < host_count; ++host)
       Register(host, {.concurrency = 1, .shard_ids = {host / 3 % kShardCount}}).handler_time = 1ms;
     cluster->RunFor(5s);

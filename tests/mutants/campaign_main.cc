@@ -12,8 +12,9 @@ int main(int argc, char** argv) {
     std::cerr << "usage: mutant_campaign SEED\n";
     return 2;
   }
-  for (const FaultMix fault_mix : {FaultMix::kStandard, FaultMix::kPowerLoss, FaultMix::kMembership,
-                                   FaultMix::kManyDisks, FaultMix::kDurability}) {
+  for (const FaultMix fault_mix :
+       {FaultMix::kStandard, FaultMix::kPowerLoss, FaultMix::kMembership, FaultMix::kManyDisks,
+        FaultMix::kDurability, FaultMix::kShards}) {
     const SeedReport report = RunSeed(seed, fault_mix);
     for (const std::string& example : report.violations.examples) std::cout << example << std::endl;
   }

@@ -475,4 +475,25 @@ MUTANTS = [
             )
         ],
     ),
+    Mutant(
+        "route-calls-of-any-version",
+        "shards/wrong-version",
+        [("core/gather/call_routing.cc", "options.version != address.version &&", "false &&")],
+    ),
+    Mutant(
+        "route-calls-of-any-shard",
+        "shards/wrong-process",
+        [
+            (
+                "core/gather/call_routing.cc",
+                "std::ranges::binary_search(options.shard_ids, *address.shard_id)",
+                "true",
+            )
+        ],
+    ),
+    Mutant(
+        "accept-the-versions-of-all-siblings",
+        "shards/wrong-version",
+        [("core/gather/gather.cc", "if (tree_version_->TryMerge(version))", r"\g<0> {} if (true)")],
+    ),
 ]

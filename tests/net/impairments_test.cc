@@ -57,6 +57,13 @@ TEST(ImpairmentsTest, PathMtuCountsIpAndUdpHeaders) {
   EXPECT_EQ(model.JudgeOutgoing(1, 1253).copy_count, 0);
 }
 
+TEST(ImpairmentsTest, NearbyDestinationsAreNotDelayed) {
+  ImpairmentModel model;
+  model.SetImpairments({.delay = std::chrono::milliseconds(5), .nearby_destinations = {9, 1}});
+  EXPECT_EQ(model.JudgeOutgoing(1, 100).delays[0], Duration::zero());
+  EXPECT_EQ(model.JudgeOutgoing(2, 100).delays[0], std::chrono::milliseconds(5));
+}
+
 TEST(ImpairmentsTest, PartitionsHaveADirectionAndHeal) {
   ImpairmentModel model;
   model.SetImpairments({.blocked_destinations = {9, 1}, .blocked_sources = {9, 2}});

@@ -6,6 +6,7 @@ index, or if a query fails in a step without faults.
 """
 
 import argparse
+import contextlib
 import json
 import pathlib
 import random
@@ -13,14 +14,17 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable
 
-from search_fleet import ZONE_COUNT, Fleet, Process, get_zone
+from search_fleet import ZONE_COUNT, Fleet, Process, get_zone, joiner_zones
 from search_load import Load
 
 # The roots are on the first hosts, one in each zone. No step kills those.
 ROOT_HOSTS = range(ZONE_COUNT)
 SHARDS_PER_PROCESS = 2
+CHANGE_STEPS = ["change_nothing", "move_shards", "replace_replicas", "replace_aggregators"]
+CHANGE_STEPS += ["start_canary", "roll_forward", "roll_back"]
+FAULT_STEPS = ["inject_faults", "inject_partitions", "separate_zones", "kill_zone"]
+RECOVERY_TIME = 1  # In seconds. No query may fail later after a fault.
 
 
 def wait_until_ready(processes: list[Process]) -> None:
@@ -57,9 +61,8 @@ class Operator:
         self._shards.setdefault(version, []).extend(processes)
         return processes
 
-    def _start_aggregator(self, partition: int, zone: int) -> Process:
+    def _start_aggregator(self, partition: int, host: int) -> Process:
         ids = list(range(partition, self._arguments.shards, self._arguments.partitions))
-        host = self._random.choice(self._list_hosts(zone))
         return self._fleet.start_process(
             "aggregator", host, shard_ids=[partition], searched_ids=ids
         )
@@ -76,10 +79,16 @@ class Operator:
         for process in self._shards.pop(version):
             process.stop()
 
+    def _start_other_version(self) -> None:
+        if "v3" not in self._shards:
+            self._start_shards("v3", 100, range(1))
+
     def start(self) -> None:
         self._start_shards("v1", 100, range(ZONE_COUNT))
         for partition in range(self._arguments.partitions):
-            self._aggregators += [self._start_aggregator(partition, z) for z in range(ZONE_COUNT)]
+            for zone in range(ZONE_COUNT):
+                host = self._random.choice(self._list_hosts(zone))
+                self._aggregators.append(self._start_aggregator(partition, host))
         wait_until_ready(self._aggregators)
 
     def change_nothing(self) -> None:
@@ -109,8 +118,10 @@ class Operator:
             self._shards["v1"].remove(process)
 
     def replace_aggregators(self) -> None:
+        """The new ones run on hosts that join."""
         for index, old in enumerate(self._aggregators):
-            new = self._start_aggregator(old.options["shard_ids"][0], get_zone(old.host))
+            host = self._fleet.join_host(get_zone(old.host))
+            new = self._start_aggregator(old.options["shard_ids"][0], host)
             new.wait_until_ready()
             old.stop()
             self._aggregators[index] = new
@@ -130,7 +141,7 @@ class Operator:
 
     def inject_faults(self) -> None:
         """Kills and pauses daemons and processes, while two versions run and shards move."""
-        self._start_shards("v3", 100, range(1))
+        self._start_other_version()
         for _ in range(self._arguments.faults):
             process = self._random.choice([*sum(self._shards.values(), []), *self._aggregators])
             is_daemon, is_kill = (self._random.random() < 0.5 for _ in range(2))
@@ -154,10 +165,35 @@ class Operator:
                 process.wait_until_ready()
         self._load.wait_for_queries(10 * self._arguments.roots)
 
+    def inject_partitions(self) -> None:
+        """Cuts a third of the hosts off while the weights of two versions change."""
+        self._start_other_version()
+        hosts = range(self._fleet.host_count)
+        for _ in range(self._arguments.faults // 4):
+            side = self._random.sample(hosts, len(hosts) // 3)
+            others = [host for host in hosts if host not in side]
+            for host in side:
+                self._fleet.set_impairments(
+                    host, blocked_destinations=others, blocked_sources=others
+                )
+            self._set_weight("v3", self._random.randrange(300))
+            time.sleep(self._random.uniform(0, 1))
+            for host in side:
+                self._fleet.set_impairments(host)
+            time.sleep(self._random.uniform(0, 1))
+        time.sleep(RECOVERY_TIME)
+
+    def separate_zones(self) -> None:
+        """Delays the datagrams between two zones by 5 ms each way. It spares the joined hosts."""
+        for host in range(self._fleet.host_count):
+            nearby = [*range(get_zone(host), self._fleet.host_count, ZONE_COUNT), *joiner_zones]
+            self._fleet.set_impairments(host, delay_us=5000, nearby_destinations=nearby)
+
     def kill_zone(self) -> None:
-        for host in self._list_hosts(0):
-            self._fleet.daemons[host].kill()
-        time.sleep(1)
+        for host, daemon in self._fleet.daemons.items():
+            if get_zone(host) == 0 and host not in ROOT_HOSTS:
+                daemon.kill()
+        time.sleep(RECOVERY_TIME)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -170,7 +206,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, default=100, help="queries a second")
     parser.add_argument("--timeout", type=float, default=0.3, help="of each phase, in seconds")
     parser.add_argument("--queries", type=int, default=500, help="after each step's changes")
-    parser.add_argument("--faults", type=int, default=40, help="0 omits the steps with faults")
+    parser.add_argument("--faults", type=int, default=40, help="the count of kills and pauses")
+    steps = CHANGE_STEPS + FAULT_STEPS
+    parser.add_argument("--steps", nargs="+", choices=steps, default=steps, help="in this order")
     parser.add_argument("--seed", type=int, default=1)
     return parser.parse_args()
 
@@ -181,35 +219,25 @@ def main() -> int:
     with (
         tempfile.TemporaryDirectory() as directory,
         Fleet(arguments.bin, pathlib.Path(directory), arguments.hosts) as fleet,
+        contextlib.closing(load),  # Before the fleet, whose end would fail its queries.
     ):
-        fleet.start_daemons()
+        fleet.start_daemons(is_shaped=True)
         operator = Operator(fleet, load, arguments)
         operator.start()
         for index in range(arguments.roots):
             client = fleet.enter_context(fleet.connect(ROOT_HOSTS[index % ZONE_COUNT]))
             load.start_root(client, arguments.rate / arguments.roots, arguments.seed * 1000 + index)
-        fleet.callback(load.stop)
-        steps: list[Callable[[], None]] = [
-            operator.change_nothing,
-            operator.move_shards,
-            operator.replace_replicas,
-            operator.replace_aggregators,
-            operator.start_canary,
-            operator.roll_forward,
-            operator.roll_back,
-        ]
-        fault_steps = [operator.inject_faults, operator.kill_zone] if arguments.faults else []
         has_failed = False
-        for step in steps + fault_steps:
-            step()
+        for name in arguments.steps:
+            getattr(operator, name)()
             during = load.take_counts()
             load.wait_for_queries(arguments.queries)
             after = load.take_counts()
-            row = {"step": step.__name__, "during": during, "after": after}
+            row = {"step": name, "during": during, "after": after}
             print(json.dumps(row | {"examples": load.examples[:3]}), flush=True)
             load.examples.clear()
             has_failed |= during["wrong"] + after["wrong"] + after["failed"] > 0
-            has_failed |= during["failed"] > 0 and step not in fault_steps
+            has_failed |= during["failed"] > 0 and name not in FAULT_STEPS
     return int(has_failed)
 
 

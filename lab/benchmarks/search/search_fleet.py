@@ -5,6 +5,7 @@ import json
 import pathlib
 import random
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -14,10 +15,30 @@ import coflow
 
 ZONE_COUNT = 3
 START_TIMEOUT = 120
+# From src/ipc: the frame types, the protocol's version and an AdminCommand.
+HELLO_FRAME, ADMIN_REQUEST_FRAME, ADMIN_REPLY_FRAME = 1, 4, 5
+PROTOCOL_VERSION = 3
+SET_IMPAIRMENTS = 5
+joiner_zones: dict[int, int] = {}  # By host id.
 
 
 def get_zone(host: int) -> int:
-    return host % ZONE_COUNT
+    return joiner_zones.get(host, host % ZONE_COUNT)
+
+
+def encode_varint(value: int) -> bytes:
+    return (
+        bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
+    )
+
+
+def exchange_frame(stream: Any, frame_type: int, body: bytes) -> int:
+    """Returns the type of the daemon's response."""
+    stream.write(struct.pack("<IB", len(body), frame_type) + body)
+    stream.flush()
+    size, response_type = struct.unpack("<IB", stream.read(5))
+    stream.read(size)
+    return int(response_type)
 
 
 class Process:
@@ -63,6 +84,7 @@ class Fleet(contextlib.ExitStack):
         self._bin_directory = bin_directory
         self._directory = directory
         self._network = f"127.{random.SystemRandom().randint(1, 250)}"
+        self._addresses: list[str] = []
         self.host_count = host_count
         self.daemons: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -74,14 +96,16 @@ class Fleet(contextlib.ExitStack):
     def get_socket_path(self, host: int) -> str:
         return str(self._directory / f"{host}.sock")
 
-    def start_daemons(self) -> None:
+    def start_daemons(self, has_zones: bool = True, is_shaped: bool = False) -> None:
         key_file = self._directory / "cluster.key"
         command = [self._bin_directory / "coflow", "key", "generate", key_file]
         subprocess.run(command, check=True, capture_output=True)
-        lines = []
+        lines = ["link_mbps = 1000", "[shaping]", "enabled = true"] if is_shaped else []
         for host in range(self.host_count):
             lines += ["[[hosts]]", f"id = {host}", f'name = "host{host}"']
-            lines += [f'address = "{self._find_address(host)}"', f'zone = "zone{get_zone(host)}"']
+            self._addresses.append(self._find_address(host))
+            lines += [f'address = "{self._addresses[host]}"']
+            lines += [f'zone = "zone{get_zone(host)}"'] if has_zones else []
             lines += [f'data_directory = "data{host}"']
             lines += [f'socket_path = "{self.get_socket_path(host)}"']
         (self._directory / "cluster.toml").write_text("\n".join(lines))
@@ -92,10 +116,34 @@ class Fleet(contextlib.ExitStack):
 
     def start_daemon(self, host: int) -> None:
         arguments = ["--cluster", str(self._directory / "cluster.toml"), "--host", str(host)]
+        if host >= self.host_count:
+            arguments = ["--join", self._addresses[0], "--zone", f"zone{get_zone(host)}"]
+            arguments += ["--key-file", str(self._directory / "cluster.key")]
+            arguments += ["--bind-address", self._find_address(host)]
+            arguments += ["--socket", self.get_socket_path(host)]
         with (self._directory / f"{host}.log").open("a") as log:
             daemon = subprocess.Popen([self._bin_directory / "coflowd", *arguments], stderr=log)
         self.daemons[host] = self.enter_context(daemon)
         self.callback(daemon.kill)
+
+    def join_host(self, zone: int) -> int:
+        """Starts a daemon that is in no cluster file. The result is its index, and not its id."""
+        host = max(self.daemons) + 1
+        host += (zone - host) % ZONE_COUNT
+        self.start_daemon(host)
+        with self.connect(host) as client:
+            joiner_zones[client.host_id] = zone
+        return host
+
+    def set_impairments(self, host: int, **impairments: Any) -> None:
+        """Takes the keys of docs/test-fabric.md. The host must be in a shaped cluster file."""
+        text = json.dumps(impairments).encode()
+        with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rwb") as stream:
+            connection.connect(self.get_socket_path(host))
+            exchange_frame(stream, HELLO_FRAME, bytes([PROTOCOL_VERSION]))
+            request = bytes([1, SET_IMPAIRMENTS]) + encode_varint(len(text)) + text
+            if exchange_frame(stream, ADMIN_REQUEST_FRAME, request) != ADMIN_REPLY_FRAME:
+                raise RuntimeError(f"host {host} has refused the impairments {impairments}")
 
     def connect(self, host: int) -> coflow.Client:
         deadline = time.monotonic() + START_TIMEOUT

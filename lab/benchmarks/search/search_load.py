@@ -52,7 +52,7 @@ class Load:
         self._threads.append(threading.Thread(target=self._run_root, args=arguments))
         self._threads[-1].start()
 
-    def stop(self) -> None:
+    def close(self) -> None:
         self._is_stopped.set()
         for thread in self._threads:
             thread.join()
