@@ -17,6 +17,9 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Spreading the directory](directory-dissemination.md)
 - [Joining without a cluster file](joining.md)
 - [Scheduling the shards' workers](worker-scheduling.md)
+- [Calls by shard id](shard-ids.md)
+- [One version for a tree of gathers](tree-version.md)
+- [Preferring the caller's zone](zone-preference.md)
 - [Choosing replicas, moving calls and hedging](replica-choice.md)
 - [When a gather's requests leave, and what they grant](gather-requests.md)
 - [Bounding the replies that can collide](reply-window.md)

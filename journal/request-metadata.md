@@ -25,7 +25,7 @@ A shared request crosses the lead's port once for each relay, so it must hold th
 encoded as runs with a constant stride. 1,000 consecutive ids take 7 bytes, and a handler finds its own in time
 proportional to the number of runs. Random 64-bit ids take about 11 bytes each, so about 100 of them push a
 request past one datagram, which costs a round trip at each level of the relay tree. An id in each target of the
-request frame would avoid that, at the price of the second option above. It was not built. Callers with such ids
+request frame would avoid that, at the price of the second option above. Gathers [by id](shard-ids.md) now have that. Callers by host with such ids
 can use `shard_requests`, whose headers hold one id each.
 
 ## Inheritance

@@ -129,7 +129,7 @@ class AsyncClient(
         allowed_uids: Iterable[int] = (),
         allow_all_users: bool = False,
         shard_ids: Iterable[int] = (),
-        version: str = "",
+        version: str | None = None,
         weight: int = DEFAULT_VERSION_WEIGHT,
     ) -> None:
         """See `Client.serve`. `handler` runs in the event loop, so it must not block.

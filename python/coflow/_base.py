@@ -293,7 +293,7 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         thread_count: int,
         concurrency: int,
         shard_ids: Iterable[int],
-        version: str,
+        version: str | None,
         weight: int,
     ) -> Iterator[tuple[RequestQueue, Operation]]:
         """Yields the queue and its registration, which an exception in the block withdraws."""
@@ -304,7 +304,7 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
             check_integer("thread_count", thread_count, 2**32),
             check_integer("concurrency", concurrency, 2**32),
             shard_ids,
-            version,
+            "" if version is None else version,
             check_integer("weight", weight, 2**32),
         )
         try:

@@ -130,7 +130,7 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         allowed_uids: Iterable[int] = (),
         allow_all_users: bool = False,
         shard_ids: Iterable[int] = (),
-        version: str = "",
+        version: str | None = None,
         weight: int = DEFAULT_VERSION_WEIGHT,
     ) -> None:
         """Registers `service`, and calls `handler` for each request on background threads.

@@ -15,6 +15,10 @@ struct TreeVersion {
   [[nodiscard]] bool BindsService(uint64_t key) const {
     return service == kEveryService || (service == key && key != 0);
   }
+  // Unless a version has been chosen, restricts the tree to the registrations that have none.
+  void ForbidChoice() {
+    if (version.empty()) service = kEveryService;
+  }
   // Adds what another gather of the tree has used. Returns false, and changes nothing, if one query
   // must not use both.
   bool TryMerge(const TreeVersion& other) {

@@ -1,5 +1,7 @@
 #include "client/gather_session.h"
 
+#include "base/error.h"
+
 namespace coflow {
 namespace {
 
@@ -62,6 +64,7 @@ void GatherSession::HandleConnect(BootId daemon_boot_id) {
   const bool has_restarted = std::exchange(daemon_boot_id_, daemon_boot_id) != daemon_boot_id;
   is_connected_ = true;
   is_node_restarting_ = false;
+  if (!has_restarted) FailRefusedServices();
   // A gather may need a service of this client.
   for (auto& [request_id, service] : services_) {
     SetTimer(request_id, service.timeout, kNever);
@@ -77,6 +80,25 @@ void GatherSession::HandleConnect(BootId daemon_boot_id) {
   }
 }
 
+// A daemon of 0.6.0 closes the connection at a registration that it cannot decode, and would do so
+// at each repetition.
+void GatherSession::FailRefusedServices() {
+  constexpr int kMaxDisconnectCount = 3;
+  for (auto position = services_.begin(); position != services_.end();) {
+    const auto& [request_id, service] = *position;
+    const uint64_t next_id = request_id + 1;
+    const auto& request = std::get<ServeRequest>(service.request);
+    if (request.has_own_queue && service.unanswered_disconnect_count >= kMaxDisconnectCount) {
+      FinishService(position, MakeError(ErrorCode::kInvalidArgument,
+                                        "coflowd has closed the connection {} times at the "
+                                        "registration of {:?}; shard_ids and version need 0.7.0",
+                                        kMaxDisconnectCount, request.service)
+                                  .value());
+    }
+    position = services_.lower_bound(next_id);
+  }
+}
+
 void GatherSession::HandleDisconnect(Time now) {
   is_connected_ = false;
   // The next incarnation repeats every shard, and the view drops the results that it already has.
@@ -86,7 +108,9 @@ void GatherSession::HandleDisconnect(Time now) {
     // Calls can precede the reply to a registration, which waits for its publication.
     if (service.was_registered || service.has_had_call)
       deliveries_.push_back({service.handler, CallCancelled{kAllCalls}});
-    if (!service.was_registered) SetTimer(request_id, service.timeout, now + reconnect_timeout_);
+    if (service.was_registered) continue;
+    service.unanswered_disconnect_count += !service.has_had_call;
+    SetTimer(request_id, service.timeout, now + reconnect_timeout_);
   }
 }
 

@@ -69,6 +69,7 @@ class GatherSession {
     ReplyHandler handler;
     bool was_registered = false;
     bool has_had_call = false;
+    int unanswered_disconnect_count = 0;
     bool is_retired = false;  // It is not renewed.
     // Before the first registration, when it fails; later, when a refused renewal is repeated.
     Time timeout = kNever;
@@ -80,6 +81,7 @@ class GatherSession {
 
   void HandleProgress(Time now, GatherMap::iterator position, GatherProgress progress);
   void HandleServiceReply(Time now, ServiceMap::iterator position, NodeReply reply);
+  void FailRefusedServices();
   void HandleGatherTimeout(Time now, GatherMap::iterator position);
   void HandleServiceTimeout(ServiceMap::iterator position);
   void EndGather(Time now, GatherMap::iterator position, MissReason reason);

@@ -151,6 +151,18 @@ TEST_F(GatherSessionTest, RenewsAServiceAfterAnyOutageUntilTheNodeAccepts) {
   EXPECT_EQ(std::get<ServiceCall>(replies_[2].second).call_id, 5);
 }
 
+TEST_F(GatherSessionTest, ShardIdsFailAtADaemonThatKeepsClosingTheConnection) {
+  Submit(ServeRequest{"search", {.shard_ids = {1}}});
+  for (int count = 0; count < 10; ++count) {
+    session_.HandleDisconnect(now_);
+    session_.HandleConnect(now_);
+  }
+  AdvanceTo(now_ + 1ms);
+  EXPECT_EQ(sent_.size(), 3);
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_EQ(std::get<Error>(replies_[0].second).code, ErrorCode::kInvalidArgument);
+}
+
 TEST_F(GatherSessionTest, AFirstRegistrationFailsAfterTheReconnectTimeout) {
   Submit(ServeRequest{"search"});
   session_.HandleDisconnect(now_);

@@ -1,4 +1,5 @@
 // The gathers that are nested in one root use one version.
+#include "base/request_prefix.h"
 #include "gather/shard_id_fixture.h"
 #include "wire/frame_codec.h"
 
@@ -20,6 +21,7 @@ class TreeVersionTest : public ShardIdTest {
         request.requests = {call.payload};
         request.deadline = call.deadline;
         InheritPriority(call, request);
+        change_request(id, request);
         cluster->GetHost(process.host).Submit(request, [=, this, &process](const NodeReply& reply) {
           if (const auto* error = std::get_if<Error>(&reply))
             return SendAnswer(process, call, error->message);
@@ -41,6 +43,8 @@ class TreeVersionTest : public ShardIdTest {
     for (; query_count > 0; --query_count) ++counts[ExpectReplies(Launch(request), {0, 1})];
     return counts;
   }
+
+  std::function<void(uint64_t, GatherRequest&)> change_request = [](uint64_t, GatherRequest&) {};
 };
 
 TEST_F(TreeVersionTest, SiblingsDrawTheSameVersionByWeight) {
@@ -82,6 +86,29 @@ TEST_F(TreeVersionTest, ASiblingWithAnotherDirectoryIsAskedAgain) {
     CountVersions(5);
     EXPECT_GT(GetLeadMetrics().version_conflicts, 0);
   }
+}
+
+TEST_F(TreeVersionTest, ASiblingThatGathersByHostUsesTheSameVersion) {
+  for (const char* version : {"", "v2"})
+    Register(kShardHost, {.shard_ids = {0, 1}, .version = version});
+  StartAggregators(kAnyVersion);
+  change_request = [](uint64_t id, GatherRequest& request) {
+    if (id == 0) return;
+    request.requests = {MemoryPayload::Copy(EncodeRequestHeader({}, request.shard_ids))};
+    request.shard_ids.clear();
+    request.shards = {{kShardHost}};
+  };
+  CountVersions(50);
+  EXPECT_GT(GetLeadMetrics().version_conflicts, 0);
+  EXPECT_EQ(CountVersions(5, MakeRootRequest("v2"))["v2"], 5);
+}
+
+TEST_F(TreeVersionTest, AGatherWhoseParentIsUnknownChoosesNoVersion) {
+  for (const char* version : {"", "v2"})
+    Register(kShardHost, {.shard_ids = {0, 1}, .version = version});
+  StartAggregators(kAnyVersion);
+  change_request = [](uint64_t /*id*/, GatherRequest& request) { request.parent_call_id += 1000; };
+  EXPECT_EQ(CountVersions(50)[""], 50);
 }
 
 TEST_F(TreeVersionTest, TheRootsVersionHoldsForTheNestedGathers) {

@@ -114,6 +114,32 @@ def test_bad_arguments_are_refused(lead):
     assert gather_texts(lead, [1])[0] == ["1@v2"]
 
 
+def test_a_cluster_without_registrations_reports_every_shard(lead):
+    assert "no host serves shard 7" in gather_texts(lead, [7])[0][0]
+
+
+def test_embedded_node_serves_and_updates_shards(cluster, cluster_directory, lead):
+    cluster.stop_host(2)
+    with coflow.Client.start_embedded(cluster_directory / "cluster.toml", 2) as embedded:
+        embedded.serve("search", describe_request, shard_ids=[1], version="v1")
+        embedded.update_service("search", shard_ids=[2], version="v2")
+        for client in (embedded, lead):
+            wait_for_texts(client, [2], ["2@v2"])
+
+
+def test_a_nested_gather_of_another_client_reports_its_version(cluster, lead):
+    with coflow.Client(cluster.get_socket_path(0)) as other:
+
+        def aggregate(request):
+            [reply] = other.gather("index", shard_ids=[request.shard_id], parent=request)
+            return reply.payload
+
+        lead.serve("index", describe_request, shard_ids=[1], version="v1")
+        lead.serve("search", aggregate, shard_ids=[1], version=None)
+        texts, update = gather_texts(lead, [1])
+        assert (texts, update.version) == (["1@v1"], "v1")
+
+
 def test_asyncio_client_serves_and_updates_shards(cluster):
     async def run():
         async with await coflow.AsyncClient.connect(cluster.get_socket_path(0)) as client:
@@ -140,9 +166,10 @@ def test_commands_serve_update_and_gather_shards(cluster, cluster_directory, sta
     def gather(*arguments):
         return cluster.run_cli(0, "gather", "search", "--timeout", "50s", *arguments)
 
-    result = gather("--shard-ids", "9-10", "--prefer", "host0")
+    result = gather("--shard-ids", "9-10", "--prefer", "host0", "--id", "77")
     assert (result.returncode, result.stdout) == (3, 'shard 9 (host0): "9@v1"\n')
     assert "no host serves shard 10" in result.stderr and "absent: 10" in result.stderr
+    assert "shard 10 " in cluster.run_cli(0, "explain", "77").stdout.lower()
     updates.write_text("weight=many\n")
     assert "weight=many" in server.stdout.readline()
     updates.write_text("shard_ids=10 version=v2 weight=5\n")
@@ -160,7 +187,9 @@ def test_search_equals_a_single_index_while_shards_and_versions_change(build_dir
     script = pathlib.Path(__file__).parents[2] / "lab/benchmarks/search/run_search.py"
     command = [sys.executable, "-B", script, "--bin", build_directory / "bin", "--hosts", "9"]
     command += ["--shards", "6", "--partitions", "2", "--roots", "3", "--timeout", str(TIMEOUT)]
-    result = subprocess.run([*command, "--queries", "30", "--faults", "0"], stdout=subprocess.PIPE)
+    command += ["--queries", "30", "--steps", "move_shards", "replace_replicas"]
+    command += ["replace_aggregators", "start_canary", "roll_forward", "roll_back"]
+    result = subprocess.run(command, stdout=subprocess.PIPE)
     rows = {row["step"]: row["after"] for row in map(json.loads, result.stdout.splitlines())}
     assert result.returncode == 0, result.stdout
     assert rows["roll_forward"]["v2"] > 0 and "v2" not in rows["roll_back"]

@@ -41,6 +41,10 @@ class CallServer {
   void PrepareForGrant(HostId peer, const GrantFrame& frame);
   // Null unless `client` has the call, and it is neither answered nor cancelled.
   Call* FindRunningCall(ClientId client, uint64_t call_id);
+  // The same for any client of `uid`. It visits every registration of the host.
+  Call* FindRunningCallOfUser(uint32_t uid, uint64_t call_id) {
+    return service_table_.FindRunningCall(uid, call_id);
+  }
   // Proposes to the parent's lead that it demote the parent's gather too.
   void ReportNestedDemotion(NestedDemotion demotion);
   void RecordNestedCost(ClientId client, uint64_t call_id, const NestedCost& cost);

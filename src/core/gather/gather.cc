@@ -265,7 +265,18 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame, PayloadRef verifi
   if (!is_direct && !shard->HasResult()) monitor_.RecordRequests();
 }
 
+bool Gather::RunsEarlierRelease(HostId host) const {
+  const Peers& peers = resources_.ports.GetPeers();
+  return peers.GetBootId(host) != 0 && !peers.HasCapability(host, Capability::kDirectory);
+}
+
 bool Gather::AcceptVersion(Shard& shard, HostId peer, const TreeVersion& version) {
+  // The nested gathers of a host of 0.6.0 use the registrations without a version, and do not say
+  // so.
+  if (tree_version_->version.empty() && !version.version.empty() &&
+      table_.HasReplica([this](HostId host) { return RunsEarlierRelease(host); })) {
+    tree_version_->ForbidChoice();
+  }
   if (tree_version_->TryMerge(version)) return true;
   if (peer != shard.host || shard.receiver) return false;
   ++services_.metrics.version_conflicts;
@@ -413,6 +424,8 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   if (frame.run == FailedRun::kNone) {
     if (auto served = resources_.model.resolver.CheckServed(request_, shard->index); !served)
       *shard->last_error = std::move(served.error());
+    if (request_.version && RunsEarlierRelease(peer))
+      shard->last_error->message = fmt::format("host {} runs 0.6.0, which has no versions", peer);
   }
   AddResult(*shard, peer, 0, tl::unexpected(*shard->last_error));
 }
@@ -698,6 +711,7 @@ void Gather::RecordOutcome() {
     if ((shard.state == ShardState::kDelivered) == is_complete &&
         slow_flows.size() < kMaxSlowFlowCount) {
       slow_flows.push_back(table_.DescribeShard(shard, start_time));
+      if (request_.IsById()) slow_flows.back().id = request_.shard_ids[shard.index];
     }
   }
   if (request_.parent_call_id != 0)

@@ -123,6 +123,7 @@ class Gather final : private InboundGroup {
   bool Decide(Status status);
   // Returns false if the announcement repeats, or loses to, a reply that is being received.
   bool AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame);
+  [[nodiscard]] bool RunsEarlierRelease(HostId host) const;
   // Returns false if the gathers nested in the call have used another version than their siblings.
   // The call is then repeated with that version.
   bool AcceptVersion(Shard& shard, HostId peer, const TreeVersion& version);

@@ -6,6 +6,7 @@ namespace coflow {
 
 GatherLayer::GatherLayer(Ports& ports, Directory& directory)
     : services_(ports.GetServices()),
+      peers_(ports.GetPeers()),
       directory_(directory),
       outliers_(ports.GetServices(), ports.GetPeers()),
       socket_health_(ports.GetServices(), outliers_),
@@ -17,13 +18,27 @@ GatherLayer::GatherLayer(Ports& ports, Directory& directory)
       [this](HostId peer, size_t room) { return outliers_.EncodeFrame(peer, room); });
 }
 
+std::shared_ptr<TreeVersion> GatherLayer::ShareTreeVersion(ClientId client, uint32_t uid,
+                                                           const GatherRequest& request) {
+  if (request.parent_call_id == 0) return std::make_shared<TreeVersion>(request.tree_version);
+  Call* parent = server_.FindRunningCall(client, request.parent_call_id);
+  if (parent == nullptr) parent = server_.FindRunningCallOfUser(uid, request.parent_call_id);
+  if (parent != nullptr && parent->tree_version) return parent->tree_version;
+  auto version = std::make_shared<TreeVersion>(request.tree_version);
+  if (parent != nullptr) parent->tree_version = version;
+  if (parent == nullptr || !peers_.HasCapability(parent->spec.lead, Capability::kDirectory))
+    version->ForbidChoice();
+  return version;
+}
+
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
   if (request.IsById() && !directory_.IsLoaded())
     return held_gathers_.Add({handle, uid, std::move(request)});
-  Call* parent = request.parent_call_id == 0
-                     ? nullptr
-                     : server_.FindRunningCall(handle.client, request.parent_call_id);
-  return lead_.Start(handle, uid, std::move(request), parent);
+  const Call* parent = request.parent_call_id == 0
+                           ? nullptr
+                           : server_.FindRunningCall(handle.client, request.parent_call_id);
+  std::shared_ptr<TreeVersion> version = ShareTreeVersion(handle.client, uid, request);
+  return lead_.Start(handle, uid, std::move(request), parent, std::move(version));
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request) {

@@ -55,9 +55,14 @@ class GatherLayer {
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 
  private:
+  // The version of the tree that `request` is part of. A nested gather may choose it only if the
+  // lead of its parent compares the choices of all siblings.
+  std::shared_ptr<TreeVersion> ShareTreeVersion(ClientId client, uint32_t uid,
+                                                const GatherRequest& request);
   void StartHeldGathers();
 
   NodeServices& services_;
+  const Peers& peers_;
   const Directory& directory_;
   OutlierTable outliers_;
   SocketHealth socket_health_;

@@ -72,7 +72,7 @@ Duration GatherLead::MeasureAge(ClientId client, const GatherRequest& request) {
 }
 
 Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request,
-                           Call* parent) {
+                           const Call* parent, std::shared_ptr<TreeVersion> parent_version) {
   if (auto checked = CheckRequest(uid, request); !checked) return checked;
   if (gathers_by_handle_.contains({handle.client, handle.request_id})) {
     return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
@@ -84,9 +84,6 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     payload = std::move(*resident);
   }
   request.service_owner_uid = request.service_owner_uid.value_or(uid);
-  std::shared_ptr<TreeVersion> parent_version = parent != nullptr ? parent->tree_version : nullptr;
-  if (!parent_version) parent_version = std::make_shared<TreeVersion>(request.tree_version);
-  if (parent != nullptr) parent->tree_version = parent_version;
   auto tree_version = resources_.model.resolver.Resolve(request, std::move(parent_version));
   if (!tree_version) return tl::unexpected(std::move(tree_version.error()));
   request.deadline = std::min(request.deadline, services_.now + request.timeout);

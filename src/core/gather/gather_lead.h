@@ -16,7 +16,8 @@ class GatherLead {
   GatherLead(Ports& ports, RequestRouter& router, OutlierTable& outliers, Directory& directory);
 
   // `parent` is the running call that the gather is nested in, or null.
-  Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, Call* parent);
+  Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, const Call* parent,
+                 std::shared_ptr<TreeVersion> parent_version);
   void UpdateNestedGathers(const ParentUpdate& update);
   std::vector<NestedDemotion> TakeNestedDemotions() {
     return std::exchange(resources_.nested_demotions, {});

@@ -198,6 +198,14 @@ Service* ServiceTable::Find(uint64_t service_id) {
   return found == services_by_id_.end() ? nullptr : found->second;
 }
 
+Call* ServiceTable::FindRunningCall(uint32_t uid, uint64_t call_id) {
+  for (const auto& [handle, service] : registrations_) {
+    if (service->owner_uid != uid) continue;
+    if (Call* call = service->pool.FindCall(call_id)) return call;
+  }
+  return nullptr;
+}
+
 Service* ServiceTable::FindServiceOfCall(ClientId client, uint64_t call_id) {
   for (const auto& [handle, entry] : FindRegistrations(client, std::nullopt)) {
     if (entry->pool.HasDelivered(client, call_id)) return entry;

@@ -37,6 +37,10 @@ class ServiceTable {
   // Null unless the service has a registration.
   Service* Find(uint64_t service_id);
 
+  // Null unless a service of `uid` has been given the call, and it is neither answered nor
+  // cancelled.
+  Call* FindRunningCall(uint32_t uid, uint64_t call_id);
+
   // These pass a message of `client` to the service whose call it concerns; see WorkerPool.
   // Null unless `client` has been given the call, and has not answered it.
   Service* FindServiceOfCall(ClientId client, uint64_t call_id);

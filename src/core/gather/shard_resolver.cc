@@ -31,6 +31,7 @@ Result<std::shared_ptr<TreeVersion>> ShardResolver::Resolve(
         TreeVersion{request.version->empty() ? TreeVersion::kEveryService : key, *request.version});
   }
   if (!request.IsById()) {
+    if (request.shedding_rank && !request.version) JoinTreeByHost(request, key, *tree_version);
     request.served_version = request.version;
     return tree_version;
   }
@@ -42,6 +43,22 @@ Result<std::shared_ptr<TreeVersion>> ShardResolver::Resolve(
   request.served_version = std::move(*version);
   ListReplicas(FindVersion(request), request);
   return tree_version;
+}
+
+void ShardResolver::JoinTreeByHost(GatherRequest& request, ServiceKey key,
+                                   TreeVersion& tree_version) {
+  const ServiceEntry* service =
+      directory_.FindService(request.service_owner_uid.value_or(0), request.service);
+  const bool has_versions =
+      service != nullptr && std::ranges::any_of(service->versions, [](const auto& entry) {
+        return !entry.first.empty() && entry.first != kAnyVersion;
+      });
+  if (!has_versions && !tree_version.BindsService(key)) return;
+  if (tree_version.version.empty()) {
+    tree_version.TryMerge({key, ""});
+  } else {
+    request.version = tree_version.version;
+  }
 }
 
 const VersionEntry* ShardResolver::FindVersion(const GatherRequest& request) {

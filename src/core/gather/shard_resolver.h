@@ -25,6 +25,9 @@ class ShardResolver {
   Result<> CheckServed(const GatherRequest& request, size_t shard_index);
 
  private:
+  // For a nested gather by host that names no version. If its service has versions, it asks for
+  // that of its tree, or else records that the tree uses the registrations without one.
+  void JoinTreeByHost(GatherRequest& request, ServiceKey key, TreeVersion& tree_version);
   const VersionEntry* FindVersion(const GatherRequest& request);
   std::span<const HostId> FindReplicas(const GatherRequest& request, size_t shard_index);
   void ListReplicas(const VersionEntry* version, GatherRequest& request);

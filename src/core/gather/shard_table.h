@@ -176,6 +176,12 @@ class ShardTable {
     return GetSize() - GetCount(ShardState::kHeld) - GetCount(ShardState::kUngranted);
   }
   [[nodiscard]] uint32_t GetRespondedCount() const { return responded_count_; }
+  // Whether `matches` is true for a replica of any shard.
+  template <typename Predicate>
+  [[nodiscard]] bool HasReplica(Predicate matches) const {
+    return std::ranges::any_of(
+        replicas_, [&](const ReplicaList& hosts) { return std::ranges::any_of(hosts, matches); });
+  }
   // Whether any shard has several.
   [[nodiscard]] bool HasReplicas() const { return has_replicas_; }
   // The set that holds only `host`; empty if it is no replica of the shard.

@@ -57,6 +57,11 @@ std::string DrawVersion(NodeServices& services, ReplicaSelector& selector,
   std::optional<Coverage> best;
   double total_weight = 0;
   for (const auto& [name, version] : service.versions) {
+    // It cannot cover more shards than it has.
+    if (best && std::pair(version.weight_sum > 0, version.replicas.size()) <
+                    std::pair(best->has_weight, best->served_count)) {
+      continue;
+    }
     const Coverage coverage = MeasureCoverage(services, selector, version, request);
     if (coverage < best) continue;
     if (coverage != std::exchange(best, coverage)) {
@@ -83,9 +88,14 @@ auto MakeUnknownVersionError(const ServiceEntry* service, const GatherRequest& r
       known += fmt::format("{}{:?}", known.empty() ? "" : ", ", name);
     }
   }
+  // See TreeVersion::ForbidChoice.
+  const char* reason = version.empty() && !request.version
+                           ? ", which a nested gather needs if its tree uses that version or has a "
+                             "host of 0.6.0, or if its parent has ended"
+                           : "";
   return MakeError(
-      ErrorCode::kNotFound, "no host serves version {:?} of service {:?}; {}", version,
-      request.service,
+      ErrorCode::kNotFound, "no host serves version {:?} of service {:?}{}; {}", version,
+      request.service, reason,
       known.empty() ? "it has no registration with shard ids" : "its versions are " + known);
 }
 

@@ -1,0 +1,45 @@
+# One version for a tree of gathers
+
+## Problem
+
+A root asks aggregators, and each gathers from its part of the shards. While two versions run, the aggregators' nodes choose independently, from directories that can differ. A query that merges hits of both is wrong, and nobody would notice.
+The root cannot choose for them, because it does not know which service they will call.
+
+## Options
+
+| Option | Cost | Why not |
+|---|---|---|
+| The aggregators have versions too, and their choice is inherited | None | It works, and is supported. But every new index would need a deployment of the aggregators |
+| The root names the nested service in an option | None | Without the option, versions mix |
+| A nested gather asks the root's node for the version | A round trip and two datagrams for each aggregator call, and a new frame with retries | It delays every query for the sake of a rare conflict |
+| The siblings draw the same random number | None | They differ while their directories do |
+| **The same draw, and each reply says which version it used** | About 12 bytes in an aggregator's reply | Chosen |
+
+Only the last two were built. The root takes the version of the first reply. It discards a reply with another, and repeats that request with the version, which makes the aggregator's node run the handler again. Without that check, the `shards` campaign finds mixed
+versions in 12 of 60 seeds. With it, it finds none in 1,500.
+
+## Trees that nobody checks
+
+The first design assumed that every lead checks. The independent check then got `v1` and `v2` in one complete query whose root ran 0.6.0, in 6 of 6 cases. The same held for a nested gather whose parent belonged to another client, for an aggregator of 0.6.0 beside
+a new one, and for a sibling that gathered by host.
+
+Refusing such a gather once a second version appears would have turned a deployment into an outage. Instead the tree is restricted to the registrations without a version, which is what its old members use anyway. The parent is now found among all of its user's clients, and a
+nested gather by host takes part in the choice. `operations/shard_ids_beside_previous_release.py` has the cases with 0.6.0.
+
+## The draw
+
+All gathers of a tree already share a shedding rank, so the draw needs no new field. But the rank has only a few hundred likely values, and a hash of it would miss a 5% share by about a point. Its plain value would let shedding favor one version.
+The fractional part of the rank times the golden ratio avoids both. A share below about 0.4% cannot be met this way. A root that chooses for itself uses a full random number.
+
+## Coverage
+
+A nested gather knows only its own shards. While `v2` comes up, it would choose `v2` as soon as that covers its part, and its siblings would fail. So it chooses among the versions with the most shards, and prefers one that has had them for 1 s, by when its siblings know them too.
+The price is that a version with more shards than the old one takes all nested gathers, whatever its weight, once it covers theirs. Giving the aggregators versions avoids that.
+
+## Services without versions
+
+I first wanted a registration without a version to answer for any. Then a gather for an unknown version would succeed, and the first deployment of a version beside such registrations could mix them. So the empty version is an ordinary one, and a process that serves all says so with `*`.
+A service that has only the empty version still answers in a tree that has inherited another, since otherwise versions for one service would break the calls to all others.
+
+A tree carries one version, with the service for which it was chosen. That detects a mixture of the empty version and another on that service. If a tree calls two services, and the second has both the empty version and others, a sibling that has not yet learned of any other can still use
+the empty one unnoticed. A list of versions for each service would close that, and was not built.
