@@ -390,7 +390,8 @@ void Peers::HandleMembership() {
   for (auto& [peer, entry] : peers_) {
     if (!HasReservedId(peer, entry.capabilities)) continue;
     --services_.metrics.verified_peers;
-    entry = {.has_answered_other_incarnation = true};
+    entry = Peer();
+    entry.has_answered_other_incarnation = true;
   }
   StartHandshakes();
 }
