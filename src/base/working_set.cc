@@ -31,7 +31,7 @@ void CacheLineList::AddRange(const void* address, size_t size) {
 // A word that is no address costs only a prefetch. Counts and flags are in the first pages.
 void CacheLineList::AddHandle(std::span<const std::byte> handle) {
   constexpr uintptr_t kMinAddress = 1 << 22;
-  AddRange(handle.data(), handle.size());
+  AddBytes(handle);
   for (; handle.size() >= sizeof(void*); handle = handle.subspan(sizeof(void*))) {
     const void* word = nullptr;
     std::memcpy(&word, handle.data(), sizeof word);

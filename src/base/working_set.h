@@ -26,7 +26,7 @@ class CacheLineList {
   void AddRange(const void* address, size_t size);
   template <typename... Objects>
   void AddObjects(const Objects&... objects) {
-    (AddRange(std::addressof(objects), sizeof objects), ...);
+    (AddBytes(std::as_bytes(std::span(std::addressof(objects), 1))), ...);
   }
   // The members of one object from `first` to `last`.
   template <typename First, typename Last>
@@ -43,7 +43,7 @@ class CacheLineList {
   template <typename... Vectors>
   void AddVectors(const Vectors&... vectors) {
     AddObjects(vectors...);
-    (AddRange(vectors.data(), vectors.capacity() > 0 ? sizeof(*vectors.data()) : 0), ...);
+    (AddBytes(std::as_bytes(std::span(vectors.data(), vectors.capacity() > 0 ? 1 : 0))), ...);
   }
   // Each std::list or std::map, and its first few nodes.
   template <typename... Containers>
@@ -58,6 +58,7 @@ class CacheLineList {
   static constexpr size_t kMaxNodeCount = 3;
   static constexpr size_t kNodeLinkBytes = 4 * sizeof(void*);
 
+  void AddBytes(std::span<const std::byte> bytes) { AddRange(bytes.data(), bytes.size()); }
   void AddHandle(std::span<const std::byte> handle);
   template <typename Container>
   void AddFirstNodes(const Container& container) {

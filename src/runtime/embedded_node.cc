@@ -82,7 +82,8 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   void ScheduleFlush() override { ScheduleIteration(); }
 
   void ListHotState(CacheLineList& list) override {
-    const NodeLock lock(*this);
+    if (is_offloaded_ || is_held_.exchange(true)) return;
+    const NodeLock lock(*this, std::adopt_lock);
     requests_.ListHotState(list);
     list.AddMembers(dispatcher_, receiver_);
     list.AddHandles(receiver_, weak_from_this());

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <functional>
 #include <new>
 
 [[gnu::noinline]] void* operator new(size_t size) {
@@ -20,12 +21,12 @@
 // For the linker's --wrap. A call counts when it returns, so a wait belongs to the event that ends
 // it.
 // NOLINTBEGIN(bugprone-macro-parentheses,bugprone-reserved-identifier,readability-identifier-naming)
-#define COUNT_SYSTEM_CALL(name, parameters, arguments)             \
-  extern "C" decltype(name) __real_##name;                         \
-  extern "C" auto __wrap_##name parameters {                       \
-    const auto result = __real_##name arguments;                   \
-    if (!coflow::is_uncounted_thread) ++coflow::system_call_count; \
-    return result;                                                 \
+#define COUNT_SYSTEM_CALL(name, parameters, arguments)                             \
+  extern "C" decltype(name) __real_##name;                                         \
+  extern "C" decltype(std::function(name))::result_type __wrap_##name parameters { \
+    const auto result = __real_##name arguments;                                   \
+    if (!coflow::is_uncounted_thread) ++coflow::system_call_count;                 \
+    return result;                                                                 \
   }
 
 COUNT_SYSTEM_CALL(epoll_ctl, (int epoll, int operation, int descriptor, epoll_event* event),
