@@ -47,6 +47,10 @@ struct SimulatedClusterOptions {
   double max_steal_share = 0;
   Duration steal_period = std::chrono::milliseconds(4);
   uint32_t hosts_per_vm = 1;  // This many hosts with adjacent ids lose the same periods.
+  // A daemon that has been idle waits for a core, as on a VM whose halted vCPU waits for the
+  // hypervisor. The wait is exponential. Its mean rises with the sixth power of a random number for
+  // each VM, up to this.
+  Duration max_wake_up_delay{};
   // Each clock starts at a random time, and its rate is off by up to this share.
   double max_clock_skew = 0;
   // Datagrams lose their GatherProposalFrames, so no lead learns of a sender's victims.

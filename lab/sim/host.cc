@@ -353,6 +353,18 @@ void SimulatedHost::SkipStolenPeriod() {
   next_poll_time_ = std::max(next_poll_time_, Time((period + 1) * options_.steal_period));
 }
 
+void SimulatedHost::DelayWakeUp() {
+  constexpr Duration kHaltDelay = std::chrono::microseconds(200);
+  const Time now = queue_.GetTime();
+  if (now <= next_poll_time_ + kHaltDelay) return;
+  const double vm_share =
+      ConvertHashToShare(HashValues(id_ / options_.hosts_per_vm, options_.seed, ~0));
+  const double sample =
+      ConvertHashToShare(HashValues(id_, options_.seed, now.time_since_epoch().count()));
+  next_poll_time_ =
+      now + Scale(options_.max_wake_up_delay, -std::pow(vm_share, 6) * std::log1p(-sample));
+}
+
 bool SimulatedHost::ChargeCpuTime(const SimulatedDatagram& datagram) {
   const Duration cost(static_cast<int64_t>(
       cpu_factor_ * (options_.datagram_cpu_time.count() + options_.byte_cpu_ns * datagram.size)));
@@ -366,6 +378,7 @@ bool SimulatedHost::ChargeCpuTime(const SimulatedDatagram& datagram) {
 void SimulatedHost::RunDaemon() {
   if (!node_ || is_paused_) return;
   if (options_.max_steal_share > 0) SkipStolenPeriod();
+  if (options_.max_wake_up_delay > Duration::zero()) DelayWakeUp();
   if (queue_.GetTime() < next_poll_time_) return ScheduleIteration();
   wake_alarm_.Set(kNever);
   next_poll_time_ = queue_.GetTime() + std::max(options_.poll_interval, Duration(1));

@@ -152,6 +152,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void ConnectClient();
   void ReportHandovers(const SimulatedDatagram& datagram);
   void SkipStolenPeriod();
+  void DelayWakeUp();
   // Returns whether the datagram cost any time.
   bool ChargeCpuTime(const SimulatedDatagram& datagram);
   void ScheduleIteration() { wake_alarm_.SetIfEarlier(next_poll_time_); }

@@ -54,6 +54,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       {"max_steal_share", &cluster.max_steal_share, 0, 0.9},
       {"steal_period_us", &cluster.steal_period, 1},
       {"hosts_per_vm", &cluster.hosts_per_vm, 1, kUnknownHost},
+      {"max_wake_up_delay_us", &cluster.max_wake_up_delay},
       {"poll_interval_us", &cluster.poll_interval},
       {"datagram_cpu_us", &cluster.datagram_cpu_time},
       {"byte_cpu_ns", &cluster.byte_cpu_ns, 0, 1e6},

@@ -35,7 +35,9 @@ TEST_F(FailoverTest, LostReplyOfACallThatWaitedInAStallIsRepeated) {
       [](const SimulatedDatagram& datagram) { return datagram.destination != 0; });
   cluster->RunFor(20ms);
   cluster->GetFabric().SetFilter([](const SimulatedDatagram&) { return true; });
+  const Time loss_time = cluster->GetTime();
   ExpectComplete(seen);
+  EXPECT_LT(cluster->GetTime() - loss_time, 500ms);
   EXPECT_EQ(GetLeadMetrics().losses_proven, 1);
 }
 

@@ -289,7 +289,7 @@ TEST_F(SheddingTest, OverloadedLeadOfANoisyFleetShedsOnlyItsOwnGathers) {
   const Load& hot = AddLoad(
       {.rate = 1000, .shards = loads[0]->shards, .random_shard_count = 3, .callback_time = 10ms});
   Run(0s, 6s);
-  EXPECT_GT(hot.shed_count, 0.5 * hot.offered_count);
+  EXPECT_GT(hot.shed_count, 0.25 * hot.offered_count);
   for (const Load* load : loads) EXPECT_EQ(load->shed_count, 0);
 }
 

@@ -257,14 +257,23 @@ TEST_F(SenderTranscriptTest, WithoutAGrantOnlyALargeReplyIsAnnounced) {
 TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
   transcript.RunFor(5s);
   const RequestFrame request = MakeRequest();
-  transcript.RunFor(101ms);
+  transcript.RunFor(191ms);
   transcript.Feed(2, request);
   Answer(0, 500);
   EXPECT_THAT(ListSentSizes(), ElementsAre(0));
 
   transcript.Feed(
-      kLead, GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = 797ms});
+      kLead, GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = 707ms});
   EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
+}
+
+TEST_F(SenderTranscriptTest, GrantOfAReplyOutlastsASlowHostsDelay) {
+  transcript.RunFor(5s);
+  const RequestFrame request = MakeRequest();
+  transcript.RunFor(170ms);
+  transcript.Feed(2, request);
+  Answer(0, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(500));
 }
 
 TEST_F(SenderTranscriptTest, CallsThatFindIdleWorkersReportNoOverrun) {
@@ -292,7 +301,7 @@ TEST_F(SenderTranscriptTest, StatusRenewsAGrantFromItsIssueTime) {
                              .issue_time = transcript.GetPeer(kLead).GetLocalTime()};
   };
   const GatherStatusFrame delayed_status = make_status(second);
-  transcript.RunFor(100ms);
+  transcript.RunFor(180ms);
   transcript.Feed(kLead, make_status(first));
   transcript.Feed(2, delayed_status);
   Answer(0, 500);
@@ -366,7 +375,7 @@ TEST_F(SenderTranscriptTest, DelayBeforeAPongDoesNotExtendGrants) {
   transcript.Feed(
       kLead,
       PongFrame{.nonce = ping.nonce, .ping_time = ping.sent_time, .sent_time = request.issue_time});
-  transcript.RunFor(80ms);
+  transcript.RunFor(96ms);
   transcript.Feed(kLead, request);
   Answer(0, 500);
   EXPECT_THAT(ListSentSizes(), ElementsAre(0));
@@ -387,7 +396,7 @@ TEST_F(SenderTranscriptTest, GrowingDelayOfGrantsDoesNotExtendThem) {
     transcript.Feed(kLead, GrantFrame{.key = request.gather.GetKey(),
                                       .range = {offset, offset + 1000},
                                       .time_left = deadline - issue_time});
-    EXPECT_EQ(transcript.ListFrames<DataFrame>(kLead).empty(), delay > 90ms) << delay / 1ms;
+    EXPECT_EQ(transcript.ListFrames<DataFrame>(kLead).empty(), delay > 180ms) << delay / 1ms;
   }
 }
 

@@ -86,6 +86,8 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   const bool is_read_late = frame.body && frame.body->ack_delay_us > 0 && !payload &&
                             peer != services_.options.host &&
                             socket_health_.RecordRequest(frame.body->usual_delay_us * 1us);
+  if (is_read_late)
+    ports_.GetIngress().GetSocketPacer().SetDelaysCalls(socket_health_.IsRareOutlier());
   const Time grant_expiry =
       ComputeGrantExpiry(ports_, gather.lead, gather.lead_boot_id, frame.issue_time);
   // Only a delay that no slew of a clock can explain may shorten the deadline.
@@ -200,7 +202,7 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
   const uint64_t unused_size = call.IsUnanswered() ? call.grant.size : 0;
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .service_class = frame.service_class,
-                .expiry = grant_expiry};
+                .expiry = ExtendReplyGrant(grant_expiry, frame.time_left)};
   if (is_trial) return responder_.SendProgress(lead, key, CallProgress::kTrial);
   // A lead that issues the body again has returned from another replica, and expects a response.
   const bool is_reissued = !is_new && frame.body && deadline - frame.time_left > call.arrival_time;

@@ -641,7 +641,8 @@ void Gather::HandleTimeout() {
 
 void Gather::SendInitialRequests() {
   SetState(phase_, Phase::kRunning);
-  grant_expiry_ = services_.now + kGrantLifetime;
+  grant_expiry_ =
+      ExtendReplyGrant(services_.now + kGrantLifetime, request_.deadline - services_.now);
   const bool is_alone = batch_->members.size() == 1;
   scheduler_.Start(resources_.model.delays.GetDeviation(),
                    is_alone ? 0s : resources_.ports.GetIngress().GetPortTime(batch_->work));

@@ -53,7 +53,10 @@ std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& 
       const auto overloaded = std::ranges::find_if(replicas, is_overloaded);
       const bool is_blocked =
           overloaded != replicas.end() && std::ranges::all_of(replicas, [&](HostId host) {
-            return is_overloaded(host) || selector.IsOutlier(service, host);
+            // A replica that is only late may still answer in time.
+            const Duration delay = selector.GetDelay(service, host);
+            return is_overloaded(host) || (selector.IsOutlier(service, host) &&
+                                           (delay == kNoAnswer || delay >= request.timeout));
           });
       if (is_blocked && spare_count-- == 0) return query.CheckHost(*overloaded);
     }

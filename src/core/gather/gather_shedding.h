@@ -11,7 +11,7 @@ uint32_t CountRequiredReplies(const GatherRequest& request, uint32_t shard_count
 Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey key);
 
 // Returns the cause if the gather is shed: by its lead's threshold, or because more shards than it
-// can spare have no replica that is healthy and has the capacity for it.
+// can spare have no replica that can answer in time and has the capacity for it.
 std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& selector,
                                          Query& query, const GatherRequest& request);
 

@@ -115,6 +115,8 @@ struct GatherTuning {
     // The same for the calls that other replicas have answered while it was silent.
     double max_silent_share = 0.05;
     int silence_window = 128;
+    // While fewer hosts are late, a late one paces its own gathers for the sake of its calls.
+    double rare_outlier_share = 0.1;
   } health;
 
   // Gather; journal/demotion-and-admission.md.

@@ -26,4 +26,12 @@ inline Time ComputeGrantExpiry(Ports& ports, HostId lead, BootId lead_boot_id, T
   return local_time ? *local_time + kGrantLifetime + path_time : Time::min();
 }
 
+// A slow host that finds the grant of its reply expired pays its delay twice, so that grant lasts
+// twice as long. But the caller's library can demote a gather 100 ms before its deadline without
+// telling the lead, so it still ends within one lifetime of the deadline. `time_left` is that of
+// the gather when the grant was issued.
+inline Time ExtendReplyGrant(Time expiry, Duration time_left) {
+  return expiry + std::clamp(time_left, Duration::zero(), kGrantLifetime);
+}
+
 }  // namespace coflow

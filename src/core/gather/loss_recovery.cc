@@ -28,8 +28,13 @@ Time LossRecovery::ComputeRetryTime(const Shard& shard, ResponseTimeouts timeout
   timeouts.network =
       std::max(timeouts.network, std::min(backoff, ComputeRoundInterval(shard.wait_time)));
   // Whatever the host expects, a lost reply must leave time for a retry.
-  const Time end_time = std::min(shard.expected_end_time,
-                                 request_.deadline - (request_.deadline - shard.wait_time) / 3);
+  Time end_time = std::min(shard.expected_end_time,
+                           request_.deadline - (request_.deadline - shard.wait_time) / 3);
+  // A stalled service expects no end at all, so each wait is only as long as the stall so far.
+  if (shard.expected_end_time >= request_.deadline) {
+    end_time = std::min(end_time, shard.wait_time + std::max(shard.wait_time - shard.start_time,
+                                                             request_.timeout / 8));
+  }
   const Time time = std::max(timeouts.GetDueTime(shard), end_time + timeouts.network);
   // The lookup is needed only for the few shards that are overdue.
   return time > services_.now ? time : time + timer_.GetHostAllowance(shard);
@@ -117,6 +122,9 @@ void LossRecovery::RunRound(std::vector<Shard*>& shards) {
 }
 
 void LossRecovery::Retry(Shard& shard) {
+  // While most other shards respond, a silent relay is probably only slow.
+  shard.is_relay_bypassed |=
+      timer_.IsRelaySilent(shard) && 2 * table_.GetRespondedCount() > table_.GetRequestedCount();
   last_retry_times_[shard.host] = services_.now;
   if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
   if (shard.timeout_count > 1 &&

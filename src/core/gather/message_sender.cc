@@ -104,7 +104,8 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
     PermitRelaying(frame.key, expiry);
   }
   if (!grants_bytes) return true;
-  found->second.HandleGrant(frame, expiry);
+  found->second.HandleGrant(frame,
+                            is_from_download ? expiry : ExtendReplyGrant(expiry, frame.time_left));
   // A grant for a gather that is still pending suggests that the proposal was lost.
   if (group->proposal && group->GetTerms().status == Status::kPending) {
     ports_.GetTransmitter().Post(spec.lead, *group->proposal);

@@ -48,8 +48,8 @@ std::optional<Duration> OutlierTable::FindRecentDelay(const OutlierKey& key) con
   return found->second.delay;
 }
 
-bool OutlierTable::AreMostHostsLate() const {
-  return 2 * late_host_count_ > services_.GetHostCount();
+double OutlierTable::GetLateHostShare() const {
+  return 1.0 * late_host_count_ / std::max<size_t>(services_.GetHostCount(), 1);
 }
 
 size_t OutlierTable::CountOutliers() const {

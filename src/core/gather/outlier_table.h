@@ -75,7 +75,8 @@ class OutlierTable {
   // is for the decisions that move no load to other replicas.
   [[nodiscard]] std::optional<Duration> FindRecentDelay(const OutlierKey& key) const;
   // If this is true, lateness is no fault of single hosts.
-  [[nodiscard]] bool AreMostHostsLate() const;
+  [[nodiscard]] bool AreMostHostsLate() const { return GetLateHostShare() > 0.5; }
+  [[nodiscard]] double GetLateHostShare() const;
   [[nodiscard]] size_t CountOutliers() const;
 
   void HandleFrame(HostId peer, const OutlierFrame& frame);

@@ -28,6 +28,10 @@ class SocketHealth {
   [[nodiscard]] bool IsOutlier() const {
     return outliers_.Find({services_.options.host}).has_value();
   }
+  // Most gathers that call this host then wait for it alone.
+  [[nodiscard]] bool IsRareOutlier() const {
+    return IsOutlier() && outliers_.GetLateHostShare() < kGatherTuning.health.rare_outlier_share;
+  }
 
  private:
   bool RecordRead();

@@ -19,6 +19,10 @@ void CpuMeter::NoteBusyTime(Duration time) {
   // The last iteration may run beyond `now`. That time belongs to this period, not to the next.
   start_time_ = std::min(start_time_ + elapsed, services_.now + time);
   const Period period = std::exchange(period_, {});
+  if (period.cost_bytes >= kSampleCount * kPortTuning.cpu.min_period_cost_bytes) {
+    bursts_.busy_time += period.busy_time - bursts_.busy_time / int{2 * kSampleCount};
+    bursts_.cost_bytes += period.cost_bytes - bursts_.cost_bytes / (2 * kSampleCount);
+  }
   if (period.busy_time + period.wait_time < Scale(elapsed, kPortTuning.cpu.saturated_utilization)) {
     saturated_count_ = 0;
     return;

@@ -36,6 +36,11 @@ class CpuMeter {
     if (services_.now >= expiry_) return {};
     return Duration(static_cast<int64_t>(ComputeCostBytes(work) * nanoseconds_per_byte_));
   }
+  // The same by the last bursts of datagrams, however long ago, or zero. It can be too high.
+  [[nodiscard]] Duration GetBurstTime(PortWork work) const {
+    return Scale(bursts_.busy_time,
+                 1.0 * ComputeCostBytes(work) / std::max<uint64_t>(bursts_.cost_bytes, 1));
+  }
 
  private:
   static constexpr size_t kSampleCount = 4;
@@ -55,6 +60,7 @@ class CpuMeter {
   Time sleep_time_ = kNever;  // The end of the last iteration, until the next reads a datagram.
   Duration loaded_time_{};
   Period period_;
+  Period bursts_;  // Decaying sums over the periods with many datagrams.
   std::array<Period, kSampleCount> samples_;
   uint32_t saturated_count_ = 0;  // Of consecutive periods.
   double nanoseconds_per_byte_ = 0;

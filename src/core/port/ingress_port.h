@@ -107,7 +107,7 @@ class IngressPort {
   [[nodiscard]] const RttEstimator& GetRtt() const { return bulk_rtt_ ? *bulk_rtt_ : rtt_; }
   [[nodiscard]] uint64_t GetChargedSize() const { return foreground_size_ + background_size_; }
   [[nodiscard]] PortWork GetReservedWork() const { return reserved_work_; }
-  [[nodiscard]] const SocketPacer& GetSocketPacer() const { return socket_pacer_; }
+  SocketPacer& GetSocketPacer() { return socket_pacer_; }
   PortCapacity& GetCapacity() { return capacity_; }
   PortPlanner& GetPlanner() { return planner_; }
 

@@ -209,7 +209,7 @@ void OverloadController::MoveThreshold(double elapsed, const DelaySample& sample
   threshold_ = std::max(threshold + gain * error * elapsed,
                         std::min(threshold, sample.rank_bound - tuning.max_depth));
   if (*threshold_ >
-      load.max_rank_bound + tuning.max_headroom * (1 + tuning.running_count_gain * count_share)) {
+      load.max_rank_bound + tuning.max_headroom + tuning.running_count_gain * count_share / 2) {
     threshold_.reset();
   }
 }

@@ -77,6 +77,10 @@ class OverloadController {
   [[nodiscard]] bool IsShedding(Time now) const { return threshold_ && !IsStale(now); }
   // It sheds, or a few more slow samples would make it shed.
   [[nodiscard]] bool IsActive(Time now) const;
+  // It has a queue, in which a query has just expired.
+  [[nodiscard]] bool IsSuspect(Time now) const {
+    return expired_share_ > 0 && HasQueue() && now < update_time_ + GetTimeUnit();
+  }
   // Without another sample, its threshold and its evidence end at this time.
   [[nodiscard]] Time GetExpiry() const;
   [[nodiscard]] Time GetUpdateTime() const { return update_time_; }

@@ -62,7 +62,7 @@ struct OverloadTuning {
   // Each term lowers the threshold by at most this, which admits 1% of the queries. The threshold
   // ends this far above their ranks.
   double max_depth = 4.6;
-  double max_headroom = 0.5;
+  double max_headroom = 1;
   // A threshold without a sample ends after the longer of these, so no message has to end it.
   double lifetime = 3;
   Duration min_lifetime = 600ms;

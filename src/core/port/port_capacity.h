@@ -22,6 +22,7 @@ class PortCapacity {
     return std::max(GetFabricTime(work), cpu_.GetTime(work));
   }
   [[nodiscard]] Duration GetCpuTime(PortWork work) const { return cpu_.GetTime(work); }
+  [[nodiscard]] Duration GetCpuBurstTime(PortWork work) const { return cpu_.GetBurstTime(work); }
   [[nodiscard]] bool IsCpuBusy() const { return cpu_.IsBusy(); }
   // The time that a pacer allows for `work`. It leaves out the CPU: slower pacing would make the
   // batches smaller, and so the CPU slower still.

@@ -2,10 +2,18 @@
 
 namespace coflow {
 
+// Each further burst waits for a timer.
+Duration SocketPacer::GetMaxBacklog() const {
+  return std::max(kPortTuning.ingress.max_queue_time,
+                  DelaysCalls() ? services_.timer_lateness : Duration::zero());
+}
+
 // The cost that was measured in saturation is too high for a loop that has become idle.
 Duration SocketPacer::GetTime(PortWork work) const {
+  const Duration unsaturated_time = ComputeWireTime(work.wire_bytes, unsaturated_mbps_);
+  if (DelaysCalls()) return std::max(capacity_.GetCpuBurstTime(work), unsaturated_time);
   const Duration time = capacity_.IsCpuBusy() ? capacity_.GetCpuTime(work) : Duration::zero();
-  return time > Duration::zero() ? time : ComputeWireTime(work.wire_bytes, unsaturated_mbps_);
+  return time > Duration::zero() ? time : unsaturated_time;
 }
 
 Duration SocketPacer::ComputeBurstTime() const {
@@ -15,7 +23,8 @@ Duration SocketPacer::ComputeBurstTime() const {
   const PortWork work{size, size / services_.options.mtu};
   const Duration time = std::max<Duration>(GetTime(work), 1ns);
   const double queued_share = 1 - 1.0 * capacity_.GetPacingTime(work) / time;
-  return Scale(time, 1 / std::max(queued_share, kMinQueuedShare));
+  const Duration burst_time = Scale(time, 1 / std::max(queued_share, kMinQueuedShare));
+  return DelaysCalls() ? std::min(burst_time, GetMaxBacklog()) : burst_time;
 }
 
 double SocketPacer::ComputeRoom() const {
@@ -50,8 +59,8 @@ void SocketPacer::Update(PortWork arrived, PortWork reserved) {
 // No more urgent reply overtakes the bytes in the socket, so their time is limited too.
 std::optional<Time> SocketPacer::FindWaitEnd(PortWork work) const {
   if (idle_time_ <= services_.now) return std::nullopt;
-  const Duration max_backlog = std::clamp(ComputeBurstTime() - GetTime(work), Duration::zero(),
-                                          kPortTuning.ingress.max_queue_time);
+  const Duration max_backlog =
+      std::clamp(ComputeBurstTime() - GetTime(work), Duration::zero(), GetMaxBacklog());
   if (idle_time_ <= services_.now + max_backlog) return std::nullopt;
   return idle_time_ - max_backlog / 2;
 }

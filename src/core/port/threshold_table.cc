@@ -8,8 +8,14 @@ constexpr Duration kThresholdInterval = 5ms;
 constexpr Duration kThresholdHopAge = 3ms;
 constexpr int kReportsPerTimeout = 4;
 constexpr size_t kMaxThresholdCount = 4096;
-// A datagram carries this many states about its sender, and as many about other hosts.
+// A datagram carries this many states about its sender, and as many thresholds and suspects among
+// the other hosts.
 constexpr size_t kMaxCarriedCount = 2;
+
+bool IsSharedEvidence(const ThresholdScope& scope, const OverloadController& controller, Time now) {
+  return scope.service == kStoredService && scope.role == HostRole::kParticipant &&
+         controller.IsSuspect(now);
+}
 
 }  // namespace
 
@@ -49,13 +55,14 @@ void ThresholdTable::MergeFrame(const ThresholdScope& scope, const ThresholdFram
   OverloadController heard;
   heard.SetState(frame.state, now - frame.age_ms * 1ms - services_.socket_delay);
   const OverloadController* known = Find(scope);
-  // Release 0.6.0 also sends its evidence for a threshold, which must not end one.
-  const bool is_accepted =
-      known != nullptr && known->IsShedding(now)
-          ? heard.GetUpdateTime() > known->GetUpdateTime() &&
-                (heard.IsShedding(now) || !heard.HasQueue())
-          : heard.IsShedding(now) && (known == nullptr || known->HasQueue() ||
-                                      heard.GetUpdateTime() > known->GetUpdateTime());
+  const bool is_newer = known == nullptr || heard.GetUpdateTime() > known->GetUpdateTime();
+  // A state with a queue and without a threshold is evidence for one, and not its end.
+  bool is_accepted = is_newer && IsSharedEvidence(scope, heard, now);
+  if (known != nullptr && known->IsShedding(now)) {
+    is_accepted = is_newer && (heard.IsShedding(now) || !heard.HasQueue());
+  } else if (heard.IsShedding(now)) {
+    is_accepted = is_newer || known->HasQueue();
+  }
   if (is_accepted) Store(scope, heard, frame.author);
 }
 
@@ -63,7 +70,9 @@ void ThresholdTable::Publish(const ThresholdScope& scope, const OverloadControll
   const HostId self = services_.options.host;
   Store(scope, controller, self);
   if (ThresholdScope{scope.uid, scope.service, HostRole::kLead, self} != scope &&
-      controller.IsShedding(services_.now) && entries_.contains(scope)) {
+      (controller.IsShedding(services_.now) ||
+       IsSharedEvidence(scope, controller, services_.now)) &&
+      entries_.contains(scope)) {
     unsent_scope_ = scope;
   }
 }
@@ -96,8 +105,12 @@ void ThresholdTable::Poll() {
   });
   std::vector<ThresholdScope> own_scopes;
   std::vector<ThresholdScope> other_scopes;
+  std::vector<ThresholdScope> suspect_scopes;
   for (const auto& [scope, entry] : entries_) {
-    if (now > entry.threshold_expiry) continue;
+    if (now > entry.threshold_expiry) {
+      if (IsSharedEvidence(scope, entry.controller, now)) suspect_scopes.push_back(scope);
+      continue;
+    }
     if (scope.host == services_.options.host) {
       own_scopes.push_back(scope);
     } else if (scope.role != HostRole::kLead || scope.host == kUnknownHost ||
@@ -107,7 +120,8 @@ void ThresholdTable::Poll() {
     }
   }
   std::vector<std::byte> frames;
-  for (const auto& scopes : {std::span(own_scopes), std::span(other_scopes)}) {
+  for (const auto& scopes :
+       {std::span(own_scopes), std::span(other_scopes), std::span(suspect_scopes)}) {
     for (size_t index = 0; index < std::min(scopes.size(), kMaxCarriedCount); ++index) {
       const ThresholdScope& scope = scopes[(rotation_index_ + index) % scopes.size()];
       EncodeFrame(frames, MakeFrame(scope, entries_.at(scope)));

@@ -4,8 +4,9 @@
 // scope wins. Two given hosts seldom exchange a datagram, so each host also passes on the
 // thresholds of others.
 //
-// Only thresholds and their ends are passed on, and no evidence for one. Among thousands of leads,
-// some always see a few slow samples in a row.
+// For gathers, only thresholds and their ends are passed on, and no evidence for one. Among
+// thousands of leads, some always see a few slow samples in a row. But no host can judge the delay
+// of its stored flows, so the leads of those continue from each other's evidence.
 #pragma once
 
 #include <absl/container/btree_map.h>
