@@ -125,7 +125,7 @@ void EnvelopeOpener::EvictIdleKeys() {
   }
 }
 
-std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::byte* output) {
+std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram) {
   if (datagram.size() < kEnvelopeBytes) return std::nullopt;
   const Origin origin = ReadOrigin(datagram);
   uint64_t counter = 0;
@@ -155,8 +155,8 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
   GcmKey& key = is_cached ? *peer->key : *candidate_key_;
   const MutableBytes body = GetBody(datagram);
   const HostId destination = host == kUnknownHost ? kUnknownHost : host_;
-  if (output == nullptr) output = body.data();
-  if (!key.Decrypt(MakeNonce(datagram, destination), body, output, datagram.last<kGcmTagBytes>())) {
+  if (!key.Decrypt(MakeNonce(datagram, destination), body, body.data(),
+                   datagram.last<kGcmTagBytes>())) {
     return std::nullopt;
   }
   if (!is_cached) {
@@ -167,7 +167,7 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
     peer->epoch = epoch;
   }
   if (!is_member) peer->is_idle = false;
-  return OpenedEnvelope{origin.host, origin.boot_id, counter, {output, body.size()}};
+  return OpenedEnvelope{origin.host, origin.boot_id, counter, body};
 }
 
 }  // namespace coflow

@@ -79,8 +79,8 @@ class EnvelopeOpener {
   void SetHost(HostId host) { host_ = host; }
   // Frees the keys of the joiners that have sent nothing since the previous call.
   void EvictIdleKeys();
-  // Decrypts to `output`, which may be overwritten even on failure, or in place if that is null.
-  std::optional<OpenedEnvelope> Open(MutableBytes datagram, std::byte* output = nullptr);
+  // Decrypts in place. After a failure the bytes of `datagram` are unspecified.
+  std::optional<OpenedEnvelope> Open(MutableBytes datagram);
 
   [[nodiscard]] bool IsMember(HostId host) const {
     return host < peers_.size() && peers_[host].is_member;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <ctime>
+#include <thread>
 
 #include "coflow/types.h"
 
@@ -25,11 +26,16 @@ class LoadMeter {
     byte_count_ += byte_count;
     if (message_cost_ * message_count_ + Duration(byte_count_ / kBytesPerNanosecond) < kBusyCost)
       return;
+    if (now + kHoldTime > busy_until_ + 2 * kWindow) busy_since_ = now;
     busy_until_ = now + kHoldTime;
     has_large_messages_ = byte_count_ >= kLargeMessageBytes * message_count_;
   }
 
   [[nodiscard]] bool IsBusy(Time now) const { return now < busy_until_; }
+  // For longer than one gather lasts.
+  [[nodiscard]] bool IsSustained(Time now) const {
+    return IsBusy(now) && busy_until_ >= busy_since_ + kHoldTime + 2 * kWindow;
+  }
   // On average, when it was last found busy.
   [[nodiscard]] bool HasLargeMessages() const { return has_large_messages_; }
 
@@ -44,6 +50,7 @@ class LoadMeter {
   int64_t byte_count_ = 0;
   bool has_large_messages_ = false;
   Time window_end_;
+  Time busy_since_;
   Time busy_until_;
 };
 
@@ -55,11 +62,16 @@ class SaturationMeter {
   SaturationMeter(Duration window, double min_share) : window_(window), min_share_(min_share) {}
 
   bool IsSaturated(Time now) {
-    if (now - sample_time_ < window_) return is_saturated_;
+    // In an embedded node several threads take turns, and their clocks cannot be compared. The one
+    // that is being measured has another window in which to end its sample.
+    const bool is_same_thread = thread_ == std::this_thread::get_id();
+    if (now - sample_time_ < (is_same_thread ? 1 : 2) * window_) return is_saturated_;
+    thread_ = std::this_thread::get_id();
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     const Duration cpu_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-    is_saturated_ = cpu_time - sample_cpu_time_ >= (now - sample_time_) * min_share_;
+    is_saturated_ =
+        is_same_thread && cpu_time - sample_cpu_time_ >= (now - sample_time_) * min_share_;
     sample_time_ = now;
     sample_cpu_time_ = cpu_time;
     return is_saturated_;
@@ -68,6 +80,7 @@ class SaturationMeter {
  private:
   Duration window_;
   double min_share_;
+  std::thread::id thread_;
   Time sample_time_;
   Duration sample_cpu_time_{};
   bool is_saturated_ = false;

@@ -180,8 +180,8 @@ void UdpLink::Receive(Time now, Time end_time, bool is_readable, Handler handler
   const LoadMeter& load = receiver_.GetLoad();
   // A loop that is being preempted falls behind without using a whole core.
   const bool is_behind = !ReceiveInline(end_time, dispatch) &&
-                         undrained_count_ >= kMaxReceiveDatagramCount && load.IsBusy(now) &&
-                         !IsBulk(load, now);
+                         undrained_count_ >= kMaxReceiveDatagramCount && load.IsSustained(now) &&
+                         !load.HasLargeMessages();
   if (io_thread_count_ > 0 && (is_behind || NeedsThread(load, now)) && StartThreads()) {
     partition_time_ = now;
     SetPartitioned(true);

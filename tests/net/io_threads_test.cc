@@ -27,12 +27,32 @@ TEST(LoadMeterTest, IsBusyFromATenthOfACoreUntilTheHoldTimeEnds) {
   EXPECT_FALSE(meter.IsBusy(now + 60ms));
 }
 
+TEST(LoadMeterTest, SeparateBurstsAreNotASustainedLoad) {
+  LoadMeter meter(1us);
+  Time now(1s);
+  for (int burst = 0; burst < 5; ++burst, now += 30ms) {
+    meter.Record(now, 400, 5'000'000);
+    ASSERT_TRUE(meter.IsBusy(now));
+    ASSERT_FALSE(meter.IsSustained(now));
+  }
+  for (int burst = 0; burst < 3; ++burst, now += 10ms) meter.Record(now, 400, 5'000'000);
+  EXPECT_TRUE(meter.IsSustained(now));
+}
+
 TEST(LoadMeterTest, TellsBulkFromSmallMessages) {
   LoadMeter meter(1us);
   meter.Record(Time(1s), 100, 6'400'000);
   EXPECT_TRUE(meter.HasLargeMessages());
   meter.Record(Time(2s), 2000, 3'000'000);
   EXPECT_FALSE(meter.HasLargeMessages());
+}
+
+TEST(SaturationMeterTest, DoesNotCompareTheClocksOfTwoThreads) {
+  SaturationMeter meter(1ns, 0.8);
+  std::thread([&] { meter.IsSaturated(Time(1s)); }).join();
+  EXPECT_FALSE(meter.IsSaturated(Time(1s + 2ns)));
+  for (const std::clock_t start = std::clock(); std::clock() < start + 2;) continue;
+  EXPECT_TRUE(meter.IsSaturated(Time(1s + 4ns)));
 }
 
 // The threads are those of host 0, and hosts 1 to 3 are its peers.
