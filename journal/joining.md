@@ -14,8 +14,8 @@ A gather's key derives from the lead's boot id, so a reply that reaches the othe
 **A wrong key gets an answer.** Without one it would look like an unreachable seed. The answer is an empty datagram that the joiner cannot authenticate.
 
 **Handshakes are on demand.** A listed host shakes hands with all others at its start. A joiner does so only with the hosts of a service that it calls, at 32 a millisecond, because
-a lead avoids hosts that it has never heard. A relay and its target shake hands at their first request. With 2,000 processes on one machine those handshakes take much of the CPU time; see the
-[benchmark](../lab/benchmarks/directory/README.md).
+a lead avoids hosts that it has never heard. A relay and its target shake hands at their first request. Their share of the CPU time was not measured; the
+[benchmark](../lab/benchmarks/directory/README.md) has the time until a new aggregator works.
 
 ## Wrong guesses
 

@@ -30,6 +30,7 @@ struct RecordVersion {
   BootId boot_id = 0;
   RecordState state = RecordState::kLive;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const RecordVersion&) const = default;
 
   template <typename Codec>

@@ -206,7 +206,9 @@ TEST_P(JoinerFaultTest, DirectoryConvergesAfterRandomFaults) {
       machine.SetPaused(true);
       paused_indexes.insert(index);
     } else if (action == 3) {
-      const uint64_t side = random() % 2 == 0 ? random() & random() : 0;
+      // No machine, or about a quarter of them.
+      uint64_t side = random() % 2 == 0 ? random() : 0;
+      if (side != 0) side &= random();
       network->is_blocked = [side, is_one_way = random() % 2 == 0](size_t from, size_t to) {
         return (side >> from & 1) != (side >> to & 1) && (!is_one_way || (side >> from & 1) != 0);
       };

@@ -182,7 +182,7 @@ void RunFleet(const FleetOptions& options) {
 }  // namespace
 }  // namespace coflow
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   coflow::FleetOptions options;
   CLI::App app("A new aggregator, and the directory's traffic, among real processes");
   app.add_option("--hosts", options.host_count)->check(CLI::Range(2, 10'000));
@@ -196,4 +196,7 @@ int main(int argc, char** argv) {
   coflow::Require(coflow::CreateKeyFile(coflow::GenerateKeyring(), options.key_file));
   coflow::RunFleet(options);
   std::filesystem::remove(options.key_file);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return EXIT_FAILURE;
 }

@@ -160,7 +160,7 @@ class SimulatedFleet {
 }  // namespace
 }  // namespace coflow
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   coflow::FleetOptions options;
   uint32_t delay_us = 200;
   CLI::App app("The directory's delay and traffic in the simulator");
@@ -177,4 +177,7 @@ int main(int argc, char** argv) {
   options.network.listed_count = options.are_joiners ? 0 : options.host_count;
   options.network.delay = std::chrono::microseconds(delay_us);
   coflow::SimulatedFleet(options).Run();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return EXIT_FAILURE;
 }
