@@ -12,6 +12,7 @@
 namespace coflow {
 namespace {
 
+constexpr size_t kMaxUnconfirmedUpdateCount = 1024;
 constexpr auto kRegistrationPollInterval = std::chrono::milliseconds(20);
 
 Result<> AddCallMetadata(const Request& request, Metadata& metadata) {
@@ -79,7 +80,8 @@ Result<> ShardBridge::UpdateRegistration() {
   if (registration_.valid()) {
     // The daemon may be down, and the caller must go on handling signals.
     if (registration_.wait_for(kRegistrationPollInterval) != std::future_status::ready) return {};
-    if (auto served = registration_.get(); !served) return served;
+    if (auto served = registration_.get(); !served) return HandleRefusal(served.error());
+    unconfirmed_updates_.clear();
     is_serving_ = true;
     LogEvent(spdlog::level::info, "serving",
              fmt::format("service {} calls backend {}", options_.service, options_.backend));
@@ -95,10 +97,32 @@ Result<> ShardBridge::UpdateRegistration() {
 }
 
 Result<> ShardBridge::ApplyServiceUpdate(const ServiceUpdate& update) {
+  if (!is_serving_ && unconfirmed_updates_.size() >= kMaxUnconfirmedUpdateCount) {
+    return MakeError(ErrorCode::kResourceExhausted, "{} updates already wait for the backend",
+                     unconfirmed_updates_.size());
+  }
   const bool is_registered = is_serving_ || registration_.valid();
   return (is_registered ? client_.UpdateService(options_.service, update)
                         : Validate(ServiceUpdateRequest{.update = update}))
-      .map([&] { ApplyUpdate(update, serve_request_); });
+      .map([&] {
+        if (unconfirmed_updates_.empty()) confirmed_request_ = serve_request_;
+        if (!is_serving_) unconfirmed_updates_.push_back(update);
+        ApplyUpdate(update, serve_request_);
+      });
+}
+
+// Only the node knows whether shard ids fit in its record, so it can refuse an earlier update now.
+Result<> ShardBridge::HandleRefusal(const Error& error) {
+  const auto refused =
+      std::find_if(unconfirmed_updates_.rbegin(), unconfirmed_updates_.rend(),
+                   [](const ServiceUpdate& update) { return update.shard_ids.has_value(); });
+  if (error.code == ErrorCode::kUnavailable || refused == unconfirmed_updates_.rend())
+    return tl::unexpected(error);
+  LogEvent(spdlog::level::err, "update_failed", error.message);
+  unconfirmed_updates_.erase(std::prev(refused.base()));
+  serve_request_ = confirmed_request_;
+  for (const ServiceUpdate& update : unconfirmed_updates_) ApplyUpdate(update, serve_request_);
+  return {};
 }
 
 // In a callback, StopServing does not wait for the calls that the old server is finishing.

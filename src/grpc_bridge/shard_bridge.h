@@ -40,6 +40,7 @@ class ShardBridge {
   Result<> ApplyServiceUpdate(const ServiceUpdate& update);
 
  private:
+  Result<> HandleRefusal(const Error& error);
   void RetireService();
   void StartCall(const Request& request);
   Result<std::string> GetMethod(const Request& request) const;
@@ -48,6 +49,9 @@ class ShardBridge {
   Client& client_;
   const ShardBridgeOptions options_;
   ServeRequest serve_request_{options_.service, options_.serve};  // With the updates so far.
+  // The updates that no registration has had yet, and the request before the first of them.
+  std::vector<ServiceUpdate> unconfirmed_updates_;
+  ServeRequest confirmed_request_;
   std::future<Result<>> registration_;  // Valid while its result is outstanding.
   bool is_serving_ = false;
   StatusEncoder status_encoder_;

@@ -202,6 +202,21 @@ def test_gather_by_id_finds_the_servers_of_one_version(deployment: Deployment) -
         deployment.gather([{"id": 5}], version="v9")
 
 
+def test_update_that_is_refused_after_an_outage_changes_nothing(deployment: Deployment) -> None:
+    updates = deployment.directory / "updates"
+    os.mkfifo(updates)
+    flags = ["--service=search", f"--backend={deployment.backends[1].target}", "--concurrency=1"]
+    deployment.backends[1].stop()
+    deployment.start_bridge(1, *flags, "--shard-ids=4", f"--updates={updates}")
+    updates.write_text("shard_ids=5\nshard_ids=0-9999 version=v3\nversion=v2\n")
+    log = deployment.directory / "bridge1.log"
+    wait_until(lambda: log.read_text().count("event=updated") == 3)
+    deployment.backends[1].start()
+    wait_until(lambda: "event=serving" in log.read_text() or deployment.bridges[1].poll())
+    assert "update_failed" in log.read_text()
+    assert deployment.gather([{"id": 5}], request=b"query", version="v2")[0][0].reply == b"query"
+
+
 def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Deployment) -> None:
     calls = {}
 
