@@ -126,6 +126,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [The cost of an iteration, and batches by peer](event-loop-cost.md)
 - [The busiest receiver](busiest-receiver.md)
 - [Moving bytes between a job and its daemon](client-transport.md)
+- [The exchange of calls and results with `coflowd`](daemon-exchange.md)
 - [A client I/O thread that waits for nobody](client-without-locks.md)
 - [Leads about clients that lose no data](client-leads.md)
 

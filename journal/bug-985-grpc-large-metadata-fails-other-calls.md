@@ -10,7 +10,7 @@ Severity: wrong answer
 **Cause.** As in K166, gRPC fails the whole connection when headers exceed the receiver's limit. A server's default is 8 KiB, with 32 bytes
 for each header.
 
-**Fix.** A call with over 6 KiB of headers has a connection of its own. A server that has raised its limit still gets the call.
+**Fix.** A call with over 6 KiB of headers has a connection of its own. A server that has raised its limit still gets the call. [Now every running call has one](grpc-bridge.md#the-client-at-a-shard).
 
 **Cost.** One connection for each such call. A server that has lowered its limit can still fail its connection for a smaller call.
 

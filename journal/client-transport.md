@@ -50,7 +50,4 @@ each. The 8 KiB build split those flows into chunks and reassembled each in a ma
 - **The queue limit counts only buffered bytes.** At first it also counted referenced payloads. A
   callback that sent 65 flows of 1 MiB would then have failed, although they use no extra memory.
 
-## Not tried
-
-A shared ring buffer would remove the system call of an application thread's `Send`, but not the
-wake-up of an idle daemon, and the daemon would have to parse memory that the client can change.
+A connection that carries gathers also has [a buffer in shared memory](daemon-exchange.md).

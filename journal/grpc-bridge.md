@@ -46,7 +46,7 @@ credentials for a plain Unix socket, so the bridge accepts connections itself an
 ## Threads
 
 The request path has no handoff between threads at a shard: the client's I/O thread starts the gRPC call,
-and the completion queue's thread writes the reply to the daemon's socket. `strace` confirmed this. At an
+and the thread that reads the response passes the reply to the daemon. At an
 aggregator, results that arrive during a write share the next response.
 
 Debian's Abseil checks the lock order on every mutex operation, which the gRPC peers in `lab/` already turn
@@ -58,6 +58,35 @@ between the runs.
 At light load a query passes through four more processes in each direction than a direct one: two bridges
 and two daemons. Embedding the nodes removes two of them, and lowers the added p50 from 1.27 to 0.80 ms. It
 is not the default, because a host may have other jobs and the bridge would hold the cluster's key.
+
+## The client at a shard
+
+The bridge took up to 2.4 times the CPU time of direct calls, and gRPC's client in the shard's bridge was the largest part: as much as the server's whole call. A direct caller runs
+the same code, but a hundred times in a row and so with warm caches. Over half of that bridge's samples were in gRPC's libraries.
+
+`grpc_bridge_bench --rate R --aggregators 1` asks for 100 replies of 100 B, with handlers that do no work. All figures are from processes on 8 CPUs of one busy machine, through `coflowd`,
+without link-time optimization, in µs of CPU time for a call.
+
+| Client | The shard's bridge, 12 hosts, two runs side by side |
+|---|---|
+| gRPC | 309, 294 |
+| Without its retry filter, which repeats a call after a GOAWAY | 288, 276 |
+| Also with its minimal stack | 276, 281 |
+
+| Two alternating runs | Client | The shard's bridge | All processes | Direct: caller and servers | Ratio |
+|---|---|---|---|---|---|
+| 8 hosts, 100 queries a second | gRPC | 72, 70 | 202, 197 | 166, 164 | 1.2 |
+| | **nghttp2** | 40, 43 | 159, 171 | 156, 166 | **1.0** |
+| 100 hosts, 30 a second | gRPC | 390, 380 | 953, 935 | 399, 399 | 2.4 |
+| | **nghttp2** | 167, 161 | 735, 702 | 389, 401 | **1.8** |
+
+Both clients ran with [the shared channel](daemon-exchange.md). Before it, and with more idle CPUs, the ratios were 1.9 and 2.5 in one run each. So the target of 1.5 is met only where a host has several shards.
+With one call for each host, the server takes 330 of the 720 µs and the daemon 180, of which 60 are its idle work. The bridge's own idle work fell from 44 to 1, because it no longer polls its channel.
+
+Each connection runs one call at a time. Headers that exceed the server's limit then fail only their own call, which needed a special case before. The cost is that calls share no write.
+
+I first accepted nghttp2's fixed limit of 64 KiB for one header value, since gRPC's own default is 8 KiB. But the manual promises a status of 64 KiB, and the script of K950, with 60 KB of details, no longer ran.
+So a filter takes large values out of a header block before nghttp2 reads it, which needs a Huffman decoder of 20 lines. A Go 1.19 server with a connection age of 100 ms answered 22,360 calls without an error; Java was not run.
 
 ## Where the added latency is
 

@@ -153,7 +153,11 @@ These come from reading the code, and have no test yet.
 - The receive thread starts even on one CPU, and takes over 40% of it.
 - A node has one event loop. A partition by peer fits the code, since keys, counters, replay windows and batches are all by peer, and the envelope has the host id in clear text for `SO_REUSEPORT`.
   It must start only under load, because more threads make a cold shard dearer.
-- The exchange between a job and `coflowd`, the gRPC bridge and small stored flows are as costly as in 0.6.0.
+- **A cold flow through `coflowd` takes 0.8 to 0.9 of 0.6.0's CPU time,** against a target of 0.7. Its three wake-ups remain, and profile-guided optimization would gain 7%; see [daemon-exchange.md](daemon-exchange.md).
+  An idle daemon uses about 2 ms of CPU time a second.
+- Replies of several MB all end at about the same time, and then cross the job's socket one after another. Granting them in sequence would hide that.
+- With one call for each host, the gRPC bridge takes 1.8 times the CPU time of direct calls, against a target of 1.5.
+- Small stored flows are as costly as in 0.6.0.
 - `compare_capacity.py` understates gRPC about five times, perhaps for lack of tcmalloc.
 
 ## Gather transport
