@@ -85,7 +85,7 @@ I expected most from keeping the job on the daemon's CPU. Waking an idle vCPU to
 | The same with half-busy CPUs; four runs side by side | 112 | 109 | No: a handler's threads would inherit the mask |
 | Both bound only while they sleep, by two `sched_setaffinity` | 112 | 136 | No |
 | The daemon spins for the answer for up to 30 µs; 100 µs; four runs in turn | 139 | 158; 159 | No: [the patch](../lab/experiments/spin-for-answer.patch) |
-| The channel and the connection in the [working set](working-set.md); 8 hosts, 50 hosts | 123.6, 196.8 | 123.5, 196.1 | No |
+| The channel and the connection in the prefetched `WorkingSet`; 8 hosts, 50 hosts | 123.6, 196.8 | 123.5, 196.1 | No |
 
 An operator whose handlers are short and whose machines are mostly idle can still bind both processes to one CPU.
 
