@@ -20,5 +20,10 @@ if(COFLOW_BUILD_GRPC)
   add_executable(peer_grpc_fan_in grpc_fan_in_main.cc grpc_fan_in.cc)
   target_link_libraries(peer_grpc_fan_in PRIVATE peer_support peer_fan_in_proto
     absl::synchronization)
+  # gRPC allocates heavily, and its users link a faster allocator.
+  if(NOT COFLOW_SANITIZER AND NOT COFLOW_BUILD_FUZZERS)
+    find_library(TCMALLOC_SHARED_LIBRARY tcmalloc_minimal REQUIRED)
+    target_link_libraries(peer_grpc_fan_in PRIVATE ${TCMALLOC_SHARED_LIBRARY})
+  endif()
 endif()
 target_include_directories(peer_support PUBLIC ${PROJECT_SOURCE_DIR}/lab)

@@ -1,10 +1,8 @@
 // The fan-in over gRPC: each sender is a server, and each flow is the reply to one unary call
 // with a deadline. Completion queues run every handler inline, with no hand-over between threads.
-#include <grpcpp/alarm.h>
 #include <grpcpp/grpcpp.h>
 
 #include <thread>
-#include <variant>
 
 #include "fan_in.grpc.pb.h"
 #include "fan_in.h"
@@ -39,14 +37,6 @@ struct ClientCall : Call {
   grpc::Status status;
   std::unique_ptr<grpc::ClientAsyncResponseReader<peers::FlowReply>> reader;
 };
-
-struct RoundStart {
-  uint32_t round = 0;
-  std::chrono::system_clock::time_point deadline;
-  grpc::Alarm alarm;
-};
-
-using ClientEvent = std::variant<RoundStart, ClientCall>;
 
 class GrpcFanIn final : public FanInTransport {
  public:
@@ -102,16 +92,11 @@ class GrpcFanIn final : public FanInTransport {
     }
   }
 
-  // Each queue's thread makes its own share of the calls.
+  // The caller starts the calls, so that it and the queues' threads run in parallel.
   void StartRound(uint32_t round, Duration timeout) override {
     const auto deadline = std::chrono::system_clock::now() + timeout;
-    for (grpc::CompletionQueue& queue : queues_) {
-      auto* event = new ClientEvent(std::in_place_type<RoundStart>);
-      auto& start = std::get<RoundStart>(*event);
-      start.round = round;
-      start.deadline = deadline;
-      start.alarm.Set(&queue, gpr_inf_past(GPR_CLOCK_MONOTONIC), event);
-    }
+    for (size_t index = 0; index < children_.size(); ++index)
+      StartCall(*new ClientCall, round, index, deadline, queues_[index % queues_.size()]);
   }
 
  private:
@@ -132,8 +117,7 @@ class GrpcFanIn final : public FanInTransport {
   }
 
   void StartCall(ClientCall& call, uint32_t round, size_t child_index,
-                 std::chrono::system_clock::time_point deadline, grpc::CompletionQueue& queue,
-                 void* tag) {
+                 std::chrono::system_clock::time_point deadline, grpc::CompletionQueue& queue) {
     peers::FlowRequest request;
     request.set_round(round);
     request.mutable_padding()->resize(options_.request_bytes - sizeof round);
@@ -142,15 +126,7 @@ class GrpcFanIn final : public FanInTransport {
     call.sender = children_[child_index];
     call.context.set_deadline(deadline);
     call.reader = stubs_[child_index]->AsyncGetFlow(&call.context, request, &queue);
-    call.reader->Finish(&call.reply, &call.status, tag);
-  }
-
-  void StartCalls(uint32_t queue_index, const RoundStart& start) {
-    for (size_t index = queue_index; index < children_.size(); index += queues_.size()) {
-      auto* event = new ClientEvent(std::in_place_type<ClientCall>);
-      StartCall(std::get<ClientCall>(*event), start.round, index, start.deadline,
-                queues_[queue_index], event);
-    }
+    call.reader->Finish(&call.reply, &call.status, static_cast<Call*>(&call));
   }
 
   void StartNestedCalls(ServerCall& parent, grpc::CompletionQueue& queue) {
@@ -158,8 +134,7 @@ class GrpcFanIn final : public FanInTransport {
     for (size_t index = 0; index < children_.size(); ++index) {
       auto* call = new ClientCall;
       call->parent = &parent;
-      StartCall(*call, parent.request.round(), index, parent.context.deadline(), queue,
-                static_cast<Call*>(call));
+      StartCall(*call, parent.request.round(), index, parent.context.deadline(), queue);
     }
   }
 
@@ -172,13 +147,9 @@ class GrpcFanIn final : public FanInTransport {
   void RunQueue(uint32_t queue_index) {
     void* tag = nullptr;
     for (bool is_ok = false; queues_[queue_index].Next(&tag, &is_ok);) {
-      const std::unique_ptr<ClientEvent> event(static_cast<ClientEvent*>(tag));
-      const auto* call = std::get_if<ClientCall>(event.get());
-      if (call == nullptr) {
-        StartCalls(queue_index, std::get<RoundStart>(*event));
-      } else if (VerifyCall(*call) && ++flow_counts_[call->round] == children_.size()) {
+      const std::unique_ptr<ClientCall> call(static_cast<ClientCall*>(static_cast<Call*>(tag)));
+      if (VerifyCall(*call) && ++flow_counts_[call->round] == children_.size())
         fan_in_.FinishRound(call->round);
-      }
     }
   }
 
