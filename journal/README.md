@@ -38,6 +38,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [The lead's data path](lead-data-path.md)
 - [Replies that overflow the lead's socket](socket-overflow.md)
 - [Batches of requests](request-batches.md)
+- [The round trips of a gather on a long path](long-paths.md)
 - [The busiest aggregator](busiest-aggregator.md)
 - [Gathers on separate machines](gathers-on-machines.md)
 - [Slow hosts on 250 machines](slow-hosts-on-machines.md)

@@ -32,9 +32,16 @@ On a path with jitter, a batch is overdue without any queue. A hold then only tr
 | The datagrams for one peer are padded to equal sizes, and so leave in one segmented send | A control datagram holds four requests. Not measured apart |
 | No relays, if that takes at most 100 sends for each member | At 300 gathers a second, p99 fell from 31 to 18 ms. A retry no longer overtakes a slow relay, which had counted as 200 to 340 losses |
 | Only services whose handlers mostly take under 200 µs | With saturated workers, a hold hid calls from their plans, and two tests of the shedder failed |
+| A member's results wait up to 1 ms for each other | An iteration has one or two replies for each member. In two pairs of closed loops at each width, the lead's time for a flow fell by 10% to 25%. The throughput rose by 3% to 10% at 32 shards, and fell by 5% to 10% at 200 |
+| Only services whose replies are small or of a steady size | Members have no sample, so each request reserved its whole grant. On a long path, 3 of 140 gathers missed at a third of the link's rate |
 
 Requests stay within 1,280 bytes a datagram. Larger ones would need a test of the path MTU between every relay and its targets, and would gain nothing at an MTU of 1,500.
 My first padding byte was the tag of `doctor`'s probes, so the runtime dropped those datagrams, and the simulator did not.
+
+## The lead's own cost
+
+With batches the lead is the limit. Driven alone with warm caches, its core takes 7,300 instructions and 0.9 to 1.3 µs for a flow of 2 KB. Encoding the request is 30% of those, the checksum 11%, and the estimators 13%.
+In a process the same code takes about 4 µs, with a flat profile whose top lines are the first access to a `Shard`. So requests now prefetch their shards, a check visits only requested shards, and a complete gather skips one pass. These were not measured apart.
 
 ## Limits
 

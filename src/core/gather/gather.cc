@@ -46,7 +46,10 @@ BatchTerms MakeBatchTerms(Ports& ports, const GatherRequest& request, uint32_t c
       ingress.GetPlannedTime() >
           Scale(request.timeout, kGatherTuning.requests.busy_timeout_share) &&
       ingress.GetCapacity().GetBottleneck(terms.reply_work) != Bottleneck::kCpu;
-  if (history.HasShortCalls() && !is_link_busy)
+  // Members have no sample, so replies of unknown size would each reserve their whole grant.
+  const LogAverage& size = history.GetReplySize();
+  const bool needs_sample = !size.IsStable() && 2 * size.Get(2) > ports.GetServices().options.mtu;
+  if (history.HasShortCalls() && !needs_sample && !is_link_busy)
     terms.latency = ingress.GetRtt().GetBase() + history.GetHandlerTime().GetBound(2);
   return terms;
 }
@@ -448,7 +451,12 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   } else {
     switcher_.HandleError(shard, host);
   }
-  if (progress_.results.empty()) progress_.results.reserve(result_batch_size_);
+  if (progress_.results.empty()) {
+    progress_.results.reserve(result_batch_size_);
+    // An iteration has only a few replies for each member of a batch, and a report costs more.
+    const Duration delay = batch_->members.size() > 1 ? kGatherTuning.batches.report_delay : 0s;
+    report_time_ = std::min(services_.now + delay, request_.deadline - request_.timeout / 4);
+  }
   progress_.results.push_back({shard.index, host, checksum, std::move(result)});
   UpdateDemand();
   RequestPoll();
@@ -549,6 +557,8 @@ void Gather::Admit() {
   Duration max_delay = resources_.model.delays.GetMaxDelay();
   if (GetStatus() != Status::kPending) return;
   for (const Shard& shard : table_.GetShards()) {
+    if (shard.state == ShardState::kHeld && resources_.ports.GetPeers().IsUnreachable(shard.host))
+      return;
     if (!shard.HasResult()) max_delay = std::max(max_delay, table_.GetHostDelay(shard));
   }
   const Duration delay = kGatherTuning.decision.admission_response_count * max_delay;
@@ -667,7 +677,7 @@ bool Gather::Poll() {
     progress_.report_time = services_.now;
     RecordOutcome();
   }
-  if (progress_.update || !progress_.results.empty()) {
+  if (progress_.update || (!progress_.results.empty() && services_.now >= report_time_)) {
     result_batch_size_ = std::max(result_batch_size_, progress_.results.size());
     ReportVersions();
     services_.environment.SendReply(handle_, std::exchange(progress_, {}));
@@ -676,6 +686,7 @@ bool Gather::Poll() {
 
   Time timeout = GetStatus() == Status::kPending ? demotion_deadline_ : request_.deadline;
   if (phase_ == Phase::kRunning) {
+    if (!progress_.results.empty()) timeout = std::min(timeout, report_time_);
     UpdateSendersIfDue();
     if (!paused_calls_.empty() && !IsPaused()) NotifyPausedSenders();
     timeout = std::min({timeout, monitor_.GetCheckTime(), ComputeRenewalTime()});

@@ -172,6 +172,7 @@ class Gather final : private InboundGroup {
   bool is_poll_due_ = false;
   bool is_answered_ = false;                                    // See RequestBatcher::RecordAnswer.
   GatherProgress progress_;                                     // Not yet reported.
+  Time report_time_;                                            // Its results may wait until then.
   size_t result_batch_size_ = std::min(table_.GetSize(), 16U);  // The most that one has had.
   Time overdue_time_ = kNever;  // No direct reply needs a transfer before it; see ReplyReceiver.
   absl::btree_set<std::pair<HostId, uint16_t>> paused_calls_;  // See RecordPauseNotice.

@@ -29,10 +29,20 @@ struct GatherTuning {
     // most this share of the timeout each, and at most a retransmission timeout. They are held for
     // at least that long.
     double max_wait_share = 0.016;
+    // On a longer path, they wait for the sample for at most this share.
+    double max_sample_wait_share = 0.25;
+    // Replies of unknown size are requested at once only if the window holds this multiple of their
+    // usual size. On a long path, their grants may exceed it by this multiple of the network's
+    // spread, of which at most that many port buffers count.
+    double min_unknown_size_margin = 1.5;
+    double overcommit_factor = 4;
+    Duration min_overcommit_rtt = 1ms;
     // Each granted reply is followed by spare port time: its own, times this factor, times its
     // share of the port buffer. The factor falls to the minimum as the port becomes busy.
     double headroom_factor = 6;
     double min_headroom_factor = 1.2;
+    // It also reaches the minimum when other coflows wait for this much port time.
+    std::chrono::duration<double> max_headroom_backlog = 2ms;
     // A reply whose handler takes longer has missed the port time that was reserved for it.
     Duration min_slow_handler_time = 1ms;
     // A request that spans several datagrams sends this many bytes without a grant.
@@ -51,6 +61,8 @@ struct GatherTuning {
     size_t max_direct_sends = 100;
     // Only the link's time counts for a smaller batch.
     size_t min_cpu_limited_size = 8;
+    // A member's results wait this long for others, except in the last quarter of its timeout.
+    Duration report_delay = 1ms;
     // A gather counts as answered once this share of its shards has responded.
     double answered_share = 0.97;
   } batches;

@@ -1,5 +1,6 @@
 #include "core/gather/request_scheduler.h"
 
+#include "base/prefetch.h"
 #include "core/gather/gather_tuning.h"
 
 namespace coflow {
@@ -60,13 +61,19 @@ PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
 }
 
 bool RequestScheduler::IsSlowHandler(Duration handler_time) const {
-  return handler_time >
-             std::max(kGatherTuning.requests.min_slow_handler_time, 2 * ComputeSpread()) &&
+  return handler_time > kGatherTuning.requests.min_slow_handler_time &&
+         handler_time > 2 * ComputeSpread() &&
          ConvertToBytes(4 * handler_time) > services_.options.port_buffer_bytes;
 }
 
 double RequestScheduler::ComputePortLoad() const {
   return ingress_.GetPlannedTime() / (request_.timeout * kGatherTuning.requests.busy_timeout_share);
+}
+
+Duration RequestScheduler::ComputeOtherPlannedTime() const {
+  return ingress_.GetPlannedTime() -
+         ingress_.GetPortTime(
+             EstimateWork(table_.GetSize() - table_.GetCount(ShardState::kDelivered)));
 }
 
 bool RequestScheduler::IsCpuLimited() const {
@@ -78,11 +85,14 @@ Duration RequestScheduler::GetBufferTime() const {
   return ingress_.GetPortTime(ComputePayloadWork(services_, services_.options.port_buffer_bytes));
 }
 
+Duration RequestScheduler::ComputeNetworkSpread() const {
+  return std::max(
+      Scale(network_deviation_, kGatherTuning.requests.network_spread_factor) - GetBufferTime(),
+      Duration::zero());
+}
+
 Duration RequestScheduler::ComputeSpread() const {
-  return std::max(history_.GetLowSpread(), sample_.GetSpread()) +
-         std::max(Scale(network_deviation_, kGatherTuning.requests.network_spread_factor) -
-                      GetBufferTime(),
-                  Duration::zero()) +
+  return std::max(history_.GetLowSpread(), sample_.GetSpread()) + ComputeNetworkSpread() +
          writer_.GetUploadTime() / 2;
 }
 
@@ -122,7 +132,10 @@ double RequestScheduler::ComputeHeadroom(PortWork work) const {
     return 0;
   }
   return std::max(kGatherTuning.requests.min_headroom_factor,
-                  kGatherTuning.requests.headroom_factor * (1 - ComputePortLoad())) *
+                  kGatherTuning.requests.headroom_factor *
+                      (1 - std::max(ComputePortLoad(),
+                                    ComputeOtherPlannedTime() /
+                                        kGatherTuning.requests.max_headroom_backlog))) *
          work.wire_bytes / buffer_size;
 }
 
@@ -152,6 +165,18 @@ void RequestScheduler::Start(Duration network_deviation, Duration batch_time) {
       2 * history_.GetReplySize().Get(2), DivideBudget(ComputeWindowSize() / 2, GetSampleSize())));
 }
 
+// A grant limits each reply, but only their sum must fit in the window. On a long path, a second
+// grant for the largest few costs almost as much time as the loss in the rare gather whose replies
+// all use theirs. On a busy port, that gather would also displace others.
+double RequestScheduler::ComputeOvercommitment() const {
+  const GatherTuning::Requests& tuning = kGatherTuning.requests;
+  if (ingress_.GetRtt().GetBase() < tuning.min_overcommit_rtt || ingress_.HasRecentForeground())
+    return 0;
+  return tuning.overcommit_factor *
+         std::min(ConvertToBytes(ComputeNetworkSpread()),
+                  tuning.overcommit_factor * services_.options.port_buffer_bytes);
+}
+
 void RequestScheduler::SendFirstRequests() {
   const double socket_room = ingress_.GetSocketPacer().ComputeRoom();
   const double port_room =
@@ -162,14 +187,17 @@ void RequestScheduler::SendFirstRequests() {
   if (socket_room < EstimateGrantWork(ComputeGrantSize()).wire_bytes * GetSampleSize() &&
       IsSizeKnown())
     return;
-  const Duration other_time =
-      ingress_.GetPlannedTime() - ingress_.GetPortTime(EstimateWork(table_.GetSize()));
-  if (other_time > Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share))
+  if (ComputeOtherPlannedTime() >
+      Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share))
     return RequestSampleOnContendedPort(room);
   const uint32_t share = DivideBudget(room, order_.size());
-  if (share >= (size.IsStable() ? 1 : kGatherTuning.requests.grant_factor) * size.Get()) {
-    initial_grant_size_ = share;
-    const uint32_t granted_size = std::max(share, ComputeGrantSize());
+  const uint32_t max_share =
+      DivideBudget(std::min(port_room + ComputeOvercommitment(), socket_room), order_.size());
+  if (size.IsStable() ? share >= size.Get()
+                      : share >= kGatherTuning.requests.min_unknown_size_margin * size.Get() &&
+                            max_share >= kGatherTuning.requests.grant_factor * size.Get()) {
+    initial_grant_size_ = max_share;
+    const uint32_t granted_size = std::max(initial_grant_size_, ComputeGrantSize());
     if (IsSizeKnown() || socket_room >= port_room)
       return GrantImmediately(order_.size(), granted_size);
     // Replies that are larger than expected also arrive faster than the loop reads them.
@@ -190,7 +218,14 @@ void RequestScheduler::RequestSampleOnContendedPort(double window_room) {
     if (!IsSizeKnown()) GrantImmediately(GetSampleSize(), GetDatagramCapacity());
     return;
   }
-  sample_wait_end_ = ComputeWaitEnd();
+  // Until the sample arrives, each request takes the port time of its whole grant from the others.
+  const Duration sample_time =
+      history_.GetArrivalDelay().GetBound(1) +
+      std::min(history_.GetHandlerTime().GetBound(1), ingress_.GetRtt().GetRetransmissionTimeout());
+  sample_wait_end_ = std::max(
+      ComputeWaitEnd(),
+      services_.now + std::min(sample_time, Scale(request_.timeout,
+                                                  kGatherTuning.requests.max_sample_wait_share)));
   // These bytes precede those of more urgent coflows, so they must take little time.
   const double budget =
       ConvertToBytes(Scale(request_.timeout, kGatherTuning.requests.sample_timeout_share));
@@ -321,6 +356,9 @@ bool RequestScheduler::GrantRetry(ServiceClass service_class) {
 
 void RequestScheduler::GrantShards(size_t count, const ReplyGrant& grant, PortWork work,
                                    Duration port_delay) {
+  for (const Shard* shard :
+       std::span(order_).subspan(next_index_, std::min(count, kMaxTargetCount)))
+    PrefetchObject(*shard);
   // Shards that have responded without a grant are skipped. The front of `order_` has been sent, so
   // it is reused as the output buffer.
   for (size_t index = 0; index < count; ++next_index_) {

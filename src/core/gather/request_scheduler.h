@@ -96,13 +96,19 @@ class RequestScheduler {
 
   // The port's planned work, as a multiple of that of a busy port.
   [[nodiscard]] double ComputePortLoad() const;
+  // The port time that the other coflows in the plan still need.
+  [[nodiscard]] Duration ComputeOtherPlannedTime() const;
   // The network's delay includes up to this much queueing at this port, which spreads no arrivals.
   [[nodiscard]] Duration GetBufferTime() const;
   // The time over which replies arrive if they are requested together.
   [[nodiscard]] Duration ComputeSpread() const;
+  // The part of it that the network's jitter causes.
+  [[nodiscard]] Duration ComputeNetworkSpread() const;
   // The wire bytes of such replies that the port can take.
   [[nodiscard]] double ComputeWindowSize() const;
   [[nodiscard]] double ComputeWindowRoom() const;
+  // The wire bytes by which the grants of a whole gather may exceed the window.
+  [[nodiscard]] double ComputeOvercommitment() const;
   [[nodiscard]] bool IsWindowFull() const { return ComputeWindowRoom() <= 0; }
   [[nodiscard]] bool IsCpuLimited() const;
   // The end of a wait for replies that starts now.

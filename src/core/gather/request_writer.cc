@@ -145,7 +145,8 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
       shard->group_index = rest.front().shard_index;
       shard->relays[has_body ? 0 : 1] = relay;
       shard->is_relayed = shard->host != relay;
-      if (has_body) shard->expects_ack = keeps_fields && CanAcknowledge(shard->host);
+      if (has_body)
+        shard->expects_ack = keeps_fields && (!shard->is_relayed || CanAcknowledge(shard->host));
     }
   }
 }

@@ -91,6 +91,7 @@ ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> rep
       ingress_(ingress),
       shards_(replicas_.size()) {
   counts_[static_cast<size_t>(ShardState::kHeld)] = shards_.size();
+  unfinished_.reserve(shards_.size());
   int balance = 0;
   for (const ReplicaList& hosts :
        std::span(replicas_).first(std::min<size_t>(replicas_.size(), kSampledShardCount))) {
@@ -106,6 +107,7 @@ ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> rep
 }
 
 ShardTable::~ShardTable() {
+  if (GetCount(ShardState::kDelivered) == GetSize()) return;
   for (Shard& shard : shards_) ReleaseReservation(shard, /*has_arrived=*/false);
 }
 
@@ -134,7 +136,17 @@ Shard* ShardTable::FindUnfinished(uint64_t index, HostId host) {
                                                                                          : nullptr;
 }
 
+void ShardTable::PruneUnfinished() {
+  std::erase_if(unfinished_, [](const Shard& shard) { return shard.HasResult(); });
+  if (!std::exchange(is_unfinished_sorted_, true))
+    std::ranges::sort(unfinished_, {}, [](const Shard& shard) { return &shard; });
+}
+
 void ShardTable::SetState(Shard& shard, ShardState state) {
+  if (shard.state == ShardState::kHeld) {
+    unfinished_.emplace_back(shard);
+    is_unfinished_sorted_ = false;
+  }
   --counts_[static_cast<size_t>(shard.state)];
   coflow::SetState(shard.state, state);
   ++counts_[static_cast<size_t>(state)];

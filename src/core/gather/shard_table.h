@@ -155,10 +155,8 @@ class ShardTable {
   // Ends the shard's reservation except for `kept_work`.
   void ReleaseReservation(Shard& shard, bool has_arrived, PortWork kept_work = {});
 
-  // Removes the shards that have a result from the list of GetUnfinished.
-  void PruneUnfinished() {
-    std::erase_if(unfinished_, [](const Shard& shard) { return shard.HasResult(); });
-  }
+  // Leaves in the list of GetUnfinished the shards that are requested and have no result, by index.
+  void PruneUnfinished();
 
   [[nodiscard]] std::span<const std::reference_wrapper<Shard>> GetUnfinished() const {
     return unfinished_;
@@ -223,7 +221,8 @@ class ShardTable {
   ReplicaSelector& selector_;
   IngressPort& ingress_;
   std::vector<Shard> shards_;
-  std::vector<std::reference_wrapper<Shard>> unfinished_{shards_.begin(), shards_.end()};
+  std::vector<std::reference_wrapper<Shard>> unfinished_;
+  bool is_unfinished_sorted_ = true;
   uint32_t responded_count_ = 0;
   bool has_replicas_ = false;
   std::array<uint32_t, static_cast<size_t>(ShardState::kFailed) + 1> counts_{};

@@ -100,6 +100,8 @@ class IngressPort {
                Scale(time_left, kPortTuning.ingress.max_spare_time_load) &&
            fabric_.GetOverloadLevel() == 0 && !capacity_.IsCpuBusy();
   }
+  // Whether the port has recently granted bytes with a deadline.
+  [[nodiscard]] bool HasRecentForeground() const;
   // As of the last Poll that served demands.
   [[nodiscard]] const Limits& GetLimits() const { return limits_; }
   // After this time without data, the sender of the bytes in `charge` counts as stalled.
@@ -115,7 +117,6 @@ class IngressPort {
   [[nodiscard]] Duration GetPacingTime(PortWork work) const;
   [[nodiscard]] Duration GetByteTime(uint64_t wire_bytes) const;
   [[nodiscard]] Duration GetPayloadTime(uint64_t size) const;
-  [[nodiscard]] bool HasRecentForeground() const;
   [[nodiscard]] Limits ComputeLimits() const;
   void UpdatePacer();
   // Returns false, and schedules a Poll, unless the pacer has room for `time`.
