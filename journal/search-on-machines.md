@@ -43,3 +43,8 @@ Their limit is therefore the number of wake-ups, and not the work. And stored co
 
 The checker reported 440 priority splits. Four machines had synchronized their run time with an error of 240 ms, because all their 16 probes had waited in the socket of a machine that started late.
 Without those four records there is no split. Probes now count only after the first response. One report of a wrong DSCP, in the first 100 ms, probably has the same cause.
+
+## The third question
+
+A reply's grant now outlasts most stalls, and a gather is shed only if all replicas of a shard are overloaded. Does one replica now come close to bare UDP, do priorities still converge within 200 ms,
+and what do the shuffle and its faults cost the queries when no machine is saturated by the layout?
