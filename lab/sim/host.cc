@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/share.h"
+#include "core/services.h"
 #include "sim/timing_store.h"
 #include "store/directory_id.h"
 #include "wire/frame_codec.h"
