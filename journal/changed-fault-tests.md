@@ -113,13 +113,22 @@ unless the operator is one that acts early. The restart does hide a defect: in a
 
 **The audit skips stopped receivers** only while a rack is away. The audit after the heal reads their flows.
 
-## Not reviewed
+## The fourth review
 
-| Test | Change |
+This model-run review read the changes from f9878f1d to 43401135. Its author wrote none of them, and judged by reading unless a row names a run.
+
+**`DiskHistory` was weakened for seed 904072 of `durability`.** After the loss of all three disks, a cluster file omitted the only restored one, so the receiver started another history and its reads failed with `outcome_unknown`.
+The fault model allows an error there, and the bytes must still be on a disk, so the old rule was wrong. But the new one was wider than that argument: an omission for an instant, even at a stopped host,
+excused any later loss of the history. It now applies only if a listed host has another history before that file changes. The seed still passes, and so do 240 from 931400. This narrowing is the reviewer's own change, and has had no second review.
+
+| Verdict | Tests |
 |---|---|
-| `ScenarioTest::RecoverHistory`, the simulated operator, and the scripts' `recover` steps | They set the `recovery_id` that the error requests, and repeat the command. Tests of a refusal call `RunRecoverCommand` |
-| `SupersededHistoryTest`, `history/superseded_history_undoes_release` | The refusal names `recovery_id` instead of `removed_host_ids`. They assert which recoveries need one, and the partitioned cases no longer end at the refusal |
-| `NewDirectoryNeedsThreeOfFourRegistrarsThatHaveRestarted` | It expects the flow at once, where the deleted margin gave an error first |
-| `HostThatHasResumedASupersededHistoryUndoesNoRelease` | It deletes the `recovery_id`, since the host would otherwise not resume that history |
-| `RecoverResumesAHostThatInitRefuses`, the Python test of `/health` | The first sets the requested id. The second restarts the third host with a new directory, so that it needs none |
-| `DiskHistory` | A receiver has also lost its history if its cluster file omitted every disk that had one, and it has not resumed any of them. Seed 904072 of `durability` has that after the loss of all three disks, also before the `recovery_id`. The reads fail with `outcome_unknown`, and the bytes must still be on a disk |
+| Stricter | The partitioned cases of `SupersededHistoryTest` and `history/superseded_history_undoes_release` reach their assertion again, and assert which recoveries need a `recovery_id`. `outdated_registrars_undo_release` no longer accepts a refusal. `drained_cluster_depends_on_one_host` declares no host removed. `ConvergenceTest` bounds the traffic |
+| As strict | `ScenarioTest::RecoverHistory`, the operators and the scripts set the requested `recovery_id`, which is the documented remedy and excuses no answer. The tests of a refusal call `RunRecoverCommand`. The four tests that interrupt a recovery still reach its first set: every host responds, or they wait for its ballot |
+| A changed setup, with the same assertions | `HostThatHasResumedASupersededHistoryUndoesNoRelease`, `PowerLossDuringARecoveryLetsNoStaleReplicaUndoARelease`, `RecoverResumesAHostThatInitRefuses`, and the Python test of `/health` |
+| Follows a deleted rule | `NewDirectoryNeedsThreeOfFourRegistrarsThatHaveRestarted` checks only that three suffice. `NoTakeoverMissesEveryHostOfARecovery` checks the other side |
+| Rewritten with their classes | `IoThreadsTest` sends 9,000 datagrams instead of 24,000, and checks their order and last byte instead of every byte. `BusyLinkTest` is unchanged but for its name |
+
+**Four transcript tests of grant expiry have later times**, since a reply's grant lasts 180 ms instead of 90. They are as strict for that lifetime: each grant is at most 11 ms past it, and would be valid if its delay were ignored.
+The product has less margin, though: 20 ms below P3's limit instead of 110. An `initial_rtt` above 30 ms now takes the lifetime past 200 ms. On real processes,
+`coflow bench --faults random --fault-interval 100ms --duration-s 20` with seeds 31471 to 31473 had 515 faults and 1,484 demotions. It found no violation, and the longest split priority was 35 ms.

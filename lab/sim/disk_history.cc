@@ -53,6 +53,7 @@ void DiskHistory::HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_di
 }
 
 void DiskHistory::RecordOmission(HostId host, const std::vector<HostId>& omitted_hosts) {
+  if (!omitted_hosts_[host].empty() && HasDiskFault(host)) AddCheckpoint();
   omitted_hosts_[host] = omitted_hosts;
   if (!omitted_hosts.empty() && HasDiskFault(host)) AddCheckpoint();
 }
@@ -175,8 +176,9 @@ bool DiskHistory::HasRecovered(HostId host, Time start_time, Time end_time) cons
   });
 }
 
-bool DiskHistory::HasOmittedHistory(HostId host, Checkpoint& checkpoint,
-                                    Checkpoint& last_checkpoint) {
+bool DiskHistory::HasReplacedOmittedHistory(HostId host, const Checkpoints& checkpoints,
+                                            size_t index) {
+  Checkpoint& checkpoint = checkpoints[index];
   const std::vector<HostId>& omitted_hosts = checkpoint.omitted_hosts[host];
   if (omitted_hosts.empty()) return false;
   bool has_history = false;
@@ -184,13 +186,24 @@ bool DiskHistory::HasOmittedHistory(HostId host, Checkpoint& checkpoint,
     for (const auto& history : disk.GetContents().histories) {
       if (history.first != host) continue;
       if (std::ranges::count(omitted_hosts, disk.host) == 0 ||
-          last_checkpoint.disks[host].GetContents().histories.contains(history)) {
+          checkpoints.back().get().disks[host].GetContents().histories.contains(history)) {
         return false;
       }
       has_history = true;
     }
   }
-  return has_history;
+  if (!has_history) return false;
+  for (Checkpoint& later : std::span(checkpoints).subspan(index + 1)) {
+    if (later.omitted_hosts[host] != omitted_hosts) break;
+    for (Disk& disk : later.disks) {
+      if (std::ranges::count(omitted_hosts, disk.host) == 0 &&
+          std::ranges::count(disk.GetContents().histories, host,
+                             &std::pair<HostId, HistoryId>::first) > 0) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 // A host starts a new history by the operator's command, or by itself once no listed host has its
@@ -208,11 +221,12 @@ bool DiskHistory::HasLostHistory(HostId host, const FailedFlowRead& read) {
                                });
   };
   const Checkpoints checkpoints = ListCheckpoints(read.coflow_start_time, read.time);
-  return HasRecovered(host, read.coflow_start_time, read.time) ||
-         std::ranges::any_of(checkpoints, [&](Checkpoint& checkpoint) {
-           return destroys_history(checkpoint) ||
-                  HasOmittedHistory(host, checkpoint, checkpoints.back());
-         });
+  if (HasRecovered(host, read.coflow_start_time, read.time)) return true;
+  for (size_t index = 0; index < checkpoints.size(); ++index) {
+    if (destroys_history(checkpoints[index]) || HasReplacedOmittedHistory(host, checkpoints, index))
+      return true;
+  }
+  return false;
 }
 
 ReadFailureCause DiskHistory::FindCause(const FailedFlowRead& read) {

@@ -94,10 +94,11 @@ class DiskHistory final : private DiskObserver {
   [[nodiscard]] std::optional<ReadFailureCause> FindLossOfBytes(const FailedFlowRead& read);
   void LogHolders(const CopyId& attempt, const Checkpoints& checkpoints) const;
   [[nodiscard]] bool AwaitsRecovery(HostId host, Time time) const;
-  // Whether only hosts that the cluster file of `host` omits have one of its histories at
-  // `checkpoint`, and its disk has none of those at `last_checkpoint`.
-  [[nodiscard]] static bool HasOmittedHistory(HostId host, Checkpoint& checkpoint,
-                                              Checkpoint& last_checkpoint);
+  // Whether only hosts that the cluster file of `host` omits have its histories at checkpoint
+  // `index`, a listed host has one before that file changes, and the disk of `host` has none of the
+  // earlier ones at the last checkpoint.
+  [[nodiscard]] static bool HasReplacedOmittedHistory(HostId host, const Checkpoints& checkpoints,
+                                                      size_t index);
   [[nodiscard]] bool HasLostHistory(HostId host, const FailedFlowRead& read);
 
   SimulatedCluster& cluster_;

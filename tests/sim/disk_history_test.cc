@@ -83,13 +83,20 @@ TEST_F(DiskHistoryTest, HistoryIsLostWithTheLastReplicaOfItsWitnessSet) {
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kLostHistory);
 }
 
-TEST_F(DiskHistoryTest, HistoryIsLostOnceTheClusterFileOmitsItsLastReplica) {
+TEST_F(DiskHistoryTest, HistoryIsLostIfAnotherStartsWhileTheClusterFileOmitsItsReplicas) {
   const auto owner_disk = GetHost(0).GetFileSystem().TakeSnapshot();
   for (HostId host = 3; host < 10; ++host) GetHost(host).WipeDisk();
   GetHost(0).WipeDisk();
   disks_->RecordOmission(0, {1});
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kNone);
   disks_->RecordOmission(0, {1, 2});
+  disks_->RecordOmission(0, {});
+  EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kNone);
+  cluster->OmitMembersAt(0, {1, 2});
+  disks_->RecordOmission(0, {1, 2});
+  for (const HostId host : {0, 3, 4, 5, 6, 7, 8, 9}) ASSERT_TRUE(GetHost(host).Start());
+  cluster->RunFor(10s);
+  GetHost(0).Kill();
   disks_->RecordOmission(0, {});
   EXPECT_EQ(FailRead(ErrorCode::kOutcomeUnknown), kLostHistory);
   GetHost(0).GetFileSystem().Restore(owner_disk);  // Like a host that has resumed that history.
