@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <span>
 #include <thread>
 
 #include "ipc/descriptor.h"

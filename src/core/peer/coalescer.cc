@@ -1,5 +1,6 @@
 #include "core/peer/coalescer.h"
 
+#include "base/queues.h"
 #include "core/environment.h"
 #include "wire/datagram_parts.h"
 
