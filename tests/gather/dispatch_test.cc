@@ -96,6 +96,17 @@ TEST_F(ShardIdTest, ARefusedUpdateChangesNothing) {
   EXPECT_EQ(Update(Register(0, {}), {.weight = 5}).error().code, ErrorCode::kInvalidArgument);
 }
 
+TEST_F(ShardIdTest, ADrainingHostHidesItsShardsAndStillChecksTheirSize) {
+  StartCluster({.host_count = 2});
+  cluster->GetHost(1).SetDraining(true);
+  EXPECT_TRUE(Register(1, {.shard_ids = {1}}).result->has_value());
+  EXPECT_FALSE(Register(1, {.shard_ids = ListIds(0, kMaxShardCount)}).result->has_value());
+  EXPECT_THAT(GetText(RunGather(MakeRequest({1})).results.at(0)), HasSubstr("no host serves"));
+  cluster->GetHost(1).SetDraining(false);
+  cluster->RunFor(1s);
+  GatherShards({1});
+}
+
 TEST_F(ShardIdTest, AUserCannotServeTheShardsOfAnother) {
   StartCluster({.host_count = 1});
   Register(0, {.shard_ids = {1}, .version = "v1"});

@@ -22,6 +22,10 @@ class Directory {
   Result<> SetRegistration(uint64_t id, ShardRegistration registration);
   // Ignores an unknown `id`.
   void RemoveRegistration(uint64_t id);
+  // Hidden registrations are not published, but count toward the limits.
+  void SetRegistrationsHidden(bool is_hidden) {
+    if (own_record_.SetHidden(is_hidden) && is_active_) own_record_.Store();
+  }
   // Runs `callback` from a timer, once the other hosts very probably have this host's current
   // registrations, and after 2 s at the latest.
   void RunWhenPublished(std::function<void()> callback) {

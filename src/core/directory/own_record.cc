@@ -40,6 +40,7 @@ HostRecord OwnRecord::BuildRecord() const {
   const auto link_kbps = static_cast<uint64_t>(services_.GetLinkMbps(options.host) * 1000);
   HostRecord record{options.identity.name, options.identity.address, options.identity.labels,
                     std::max<uint64_t>(link_kbps, 1), options.start_unix_seconds};
+  if (is_hidden_) return record;
   for (const auto& [id, registration] : registrations_)
     record.registrations.push_back(registration);
   record.is_joiner = options.joiner_link_mbps.has_value();

@@ -15,6 +15,8 @@ class OwnRecord {
   // These change the record only for the next Store.
   Result<> SetRegistration(uint64_t id, ShardRegistration registration);
   bool RemoveRegistration(uint64_t id) { return registrations_.erase(id) > 0; }
+  // Returns false unless that is a change.
+  bool SetHidden(bool is_hidden) { return std::exchange(is_hidden_, is_hidden) != is_hidden; }
   // Makes the current record a new version, which is pushed from StartPublishing on.
   void Store();
   // Call once the directory is loaded, and so has shown the versions of earlier incarnations.
@@ -42,6 +44,7 @@ class OwnRecord {
   HostTable& table_;
   PublicationTracker tracker_;
   std::map<uint64_t, ShardRegistration> registrations_;
+  bool is_hidden_ = false;  // The record omits the registrations.
   State state_ = State::kLoading;
   uint64_t sequence_ = 0;
   RecordVersion rival_version_;  // The greatest.

@@ -68,7 +68,7 @@ Result<std::vector<Call*>> ServiceTable::Update(RequestHandle handle,
 
 Result<> ServiceTable::Publish(uint64_t service_id, uint32_t uid, const ServeRequest& declaration) {
   const ServeOptions& options = declaration.options;
-  if (!is_publishing_ || options.shard_ids.empty()) {
+  if (options.shard_ids.empty()) {
     directory_.RemoveRegistration(service_id);
     return {};
   }
@@ -80,15 +80,6 @@ Result<> ServiceTable::Publish(uint64_t service_id, uint32_t uid, const ServeReq
 void ServiceTable::ReplyWhenPublished(RequestHandle handle, const ServeRequest& declaration) {
   auto reply = [this, handle] { services_.environment.SendReply(handle, Done{}); };
   declaration.has_shard_ids ? directory_.RunWhenPublished(reply) : reply();
-}
-
-void ServiceTable::SetPublishing(bool is_publishing) {
-  if (std::exchange(is_publishing_, is_publishing) == is_publishing) return;
-  for (const auto& [handle, service] : registrations_) {
-    if (service->pool.GetWorkerCount() == 0) continue;
-    if (auto published = Publish(service->id, service->owner_uid, service->declaration); !published)
-      services_.environment.LogWarning(published.error().message);
-  }
 }
 
 ServiceTable::ServiceMap::iterator ServiceTable::FindNamesakes(const Service& service) {

@@ -31,7 +31,7 @@ class ServiceTable {
   std::vector<Call*> Unregister(ClientId client, std::optional<uint64_t> request_id,
                                 absl::FunctionRef<void(Call&)> on_requeue);
   // Adds all shards to the directory, or removes them. They are there by default.
-  void SetPublishing(bool is_publishing);
+  void SetPublishing(bool is_publishing) { directory_.SetRegistrationsHidden(!is_publishing); }
   // Fails unless a service has workers for the call, and its caller may use them.
   Result<CallRoute> Route(const RequestBody& body, const CallTarget& target);
   // Null unless the service has a registration.
@@ -80,7 +80,6 @@ class ServiceTable {
   NodeServices& services_;
   OutlierTable& outliers_;
   Directory& directory_;
-  bool is_publishing_ = true;
   absl::flat_hash_set<ServiceKey> ended_services_;  // They start slowly if they return.
   std::vector<Service*> changed_services_;
   ServiceMap services_by_name_;
