@@ -4,7 +4,7 @@
 
 Replicas took turns, so half or more of all replies crossed zones. A gather by id should stay in its zone while that has healthy capacity.
 
-All simulated figures are from `ZoneTest`, with one seed: three zones 5 ms apart each way, 16 shards with one or two replicas in each zone, one worker, handlers of 1 ms and timeouts of 100 ms.
+All simulated figures are from `ZoneTest`, with one seed unless stated: three zones 5 ms apart each way, 16 shards with one or two replicas in each zone, one worker, handlers of 1 ms and timeouts of 100 ms.
 
 ## Capacity
 
@@ -24,6 +24,9 @@ I expected the preference to be only a matter of selection. But when a zone lack
 |---|---|---|
 | Selection only | 94% | 204 and 199 |
 | **A response is due one round trip of its zone later** | 100% | 148 and 76 |
+
+That passed with one seed, and failed with another after an unrelated change. Over 24 seeds, about half of the runs still lost up to 19% of zone 1's replies, because a Ping to another zone counted as late too. Allowing for the
+round trip there left 3 bad runs of 48: a zone whose hosts all seemed late got no calls, and so no sample. With Pongs as samples too, all 80 runs of 40 seeds kept every reply in the zone.
 
 The round trip is the minimum of the zone's recent replies. The same change made a relay in the lead's zone win among equals, which these gathers are too small to use; its gain was not measured.
 

@@ -138,10 +138,12 @@ class ZoneTest : public ShardIdTest, public testing::WithParamInterface<int> {
   };
   static constexpr size_t kShardCount = 16;
 
+  void SetUp() override { StartZones(/*seed=*/1); }
   // The parameter is the number of a shard's replicas in each zone.
-  void SetUp() override {
+  void StartZones(uint64_t seed) {
     const size_t host_count = 3 + 3 * kShardCount * GetParam();
-    StartCluster({.host_count = host_count, .fabric = {.link_mbps = 10'000}}, /*zone_count=*/3);
+    StartCluster({.host_count = host_count, .seed = seed, .fabric = {.link_mbps = 10'000}},
+                 /*zone_count=*/3);
     for (size_t host = 0; host < host_count; ++host) {
       Impairments impairments{.delay = 5ms};
       for (size_t peer = host % 3; peer < host_count; peer += 3)
@@ -211,15 +213,19 @@ TEST_P(ZoneTest, TheLossOfTheZonesReplicasFailsNoLaterGather) {
 }
 
 TEST_P(ZoneTest, AZoneThatLacksAShardDoesNotDriveOtherZonesFromTheirReplicas) {
-  for (HostId host = 3; host < cluster->GetOptions().host_count; host += 3) {
-    if (host / 3 % kShardCount < 3) cluster->GetHost(host).Kill();
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    StartZones(seed);
+    for (HostId host = 3; host < cluster->GetOptions().host_count; host += 3) {
+      if (host / 3 % kShardCount < 3) cluster->GetHost(host).Kill();
+    }
+    const std::vector<HostId> leads{0, 12, 15, 18, 21, 24, 1, 13, 2};
+    RunLoad(1s, 3ms, leads);
+    EXPECT_EQ(RunLoad(2s, 3ms, leads).failed_count, 0);
+    const Tally tally = RunLoad(2s, 3ms, leads, /*zone=*/1);
+    EXPECT_EQ(tally.failed_count, 0);
+    EXPECT_GE(tally.zone_reply_count, 0.99 * tally.reply_count);
   }
-  const std::vector<HostId> leads{0, 12, 15, 18, 21, 24, 1, 13, 2};
-  RunLoad(1s, 3ms, leads);
-  EXPECT_EQ(RunLoad(2s, 3ms, leads).failed_count, 0);
-  const Tally tally = RunLoad(2s, 3ms, leads, /*zone=*/1);
-  EXPECT_EQ(tally.failed_count, 0);
-  EXPECT_GE(tally.zone_reply_count, 0.99 * tally.reply_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(ReplicasInEachZone, ZoneTest, testing::Values(1, 2));

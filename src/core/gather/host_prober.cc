@@ -14,7 +14,11 @@ bool HostProber::IsAwaited(HostId host) {
   const auto found = probes_.find(host);
   if (found == probes_.end()) return false;
   if (peers_.GetLastPongTime(host) <= found->second.start_time) return true;
-  if (peers_.GetLastPongDelay(host) <= delays_.GetOutlierDelay()) {
+  // A zone whose hosts all seem late gets no calls, so only its Pongs can show its distance.
+  if (zone_distances_.HasSamples() && zone_distances_.IsInOtherZone(host))
+    zone_distances_.AddSample(host, peers_.GetLastPongDelay(host));
+  if (peers_.GetLastPongDelay(host) <=
+      delays_.GetOutlierDelay() + zone_distances_.GetRoundTrip(host)) {
     late_hosts_.erase(host);
   } else if (found->second.are_others_timely) {
     late_hosts_.insert(host);
@@ -53,9 +57,9 @@ void HostProber::ProbeHost(HostId host, bool are_others_timely) {
 }
 
 void HostProber::AccuseSilentHosts() {
-  const Duration timeout = delays_.GetSilenceTimeout();
   for (; !pings_.empty(); pings_.pop_front()) {
     const auto [ping_time, host] = pings_.front();
+    const Duration timeout = delays_.GetSilenceTimeout() + zone_distances_.GetRoundTrip(host);
     if (ping_time + timeout > services_.GetReadTime()) {
       return timer_.Set(
           std::max(ping_time + timeout, services_.now + kGatherTuning.recovery.min_check_interval));

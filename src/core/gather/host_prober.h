@@ -8,6 +8,7 @@
 
 #include "core/gather/delay_model.h"
 #include "core/gather/outlier_table.h"
+#include "core/gather/zone_distances.h"
 
 namespace coflow {
 
@@ -30,6 +31,7 @@ class HostProber {
   [[nodiscard]] bool IsSilent(HostId host);
   // Absent unless the last Pong of `host` was late. Call IsAwaited first.
   [[nodiscard]] std::optional<Outlier> FindLateness(HostId host) const;
+  ZoneDistances& GetZoneDistances() { return zone_distances_; }
 
  private:
   struct Probe {
@@ -42,6 +44,7 @@ class HostProber {
 
   NodeServices& services_;
   Peers& peers_;
+  ZoneDistances zone_distances_{services_};
   OutlierTable& outliers_;
   const DelayModel& delays_;
   absl::flat_hash_map<HostId, Probe> probes_;

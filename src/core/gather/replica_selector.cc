@@ -183,7 +183,7 @@ Duration ReplicaSelector::GetRelayPenalty(HostId host, const HostFilter& targets
   }
   const auto found = relay_losses_.find(host);
   // A relay in another zone would add two crossings to the requests that stay in this one.
-  const Duration zone_penalty(zone_distances_.IsInOtherZone(host) ? 1 : 0);
+  const Duration zone_penalty(GetZoneDistances().IsInOtherZone(host) ? 1 : 0);
   if (found == relay_losses_.end() || (found->second.targets & targets).none()) return zone_penalty;
   return std::max(found->second.expiry - services_.now, zone_penalty);
 }

@@ -10,7 +10,6 @@
 
 #include "base/gather_requests.h"
 #include "core/gather/host_prober.h"
-#include "core/gather/zone_distances.h"
 
 namespace coflow {
 
@@ -74,7 +73,7 @@ class ReplicaSelector {
   [[nodiscard]] bool NeedsDirectFrames(HostId host) const {
     return peers_.HasRecentlyRestarted(host);
   }
-  ZoneDistances& GetZoneDistances() { return zone_distances_; }
+  ZoneDistances& GetZoneDistances() { return prober_.GetZoneDistances(); }
 
  private:
   struct Standing {
@@ -101,7 +100,6 @@ class ReplicaSelector {
   Peers& peers_;
   OutlierTable& outliers_;
   HostProber& prober_;
-  ZoneDistances zone_distances_{services_};
   absl::flat_hash_map<HostId, RelayLosses> relay_losses_;
   // Indexed by a hash of the service and the gather's first shard.
   std::array<std::optional<uint32_t>, 256> next_turns_;

@@ -17,6 +17,7 @@ class ZoneDistances {
   void AddSample(HostId host, Duration round_trip);
   // The minimum of the recent samples of the host's zone; 0 if it has none.
   [[nodiscard]] Duration GetRoundTrip(HostId host) const;
+  [[nodiscard]] bool HasSamples() const { return !zones_.empty(); }
 
  private:
   struct Zone {
