@@ -26,8 +26,6 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - Seed 903974 of `membership` exceeds the limit for permanent log records by 41 bytes. It has 41 hosts, and each set that a host has ever stored keeps a record, but that cause is unproven.
 - `check_history.py` does not know the fault model's exception, which a restore by `rsync` can [rarely meet](directory-id.md#what-remains). It also reports `G6 handler ran twice` if a paused shard
   reads the requests of two incarnations of a lead after the pause, as in seed 31417 of `upgrade` on three hosts.
-- A `MoveReceiver` that has taken effect can end with `invalid_argument`, if the lead's cluster file omits `to_host` before the call ends. A `Send` to the old receiver then gets `conflict`.
-  The check with an operator reports that as S21, in seeds 31482 and 31483 of `combined` on two and three hosts. No script isolates it yet.
 - `OverloadTest.RetransmissionsDoNotAddToTheOverload` is close to its floor of 5 of 231 coflows. With 14 CPU times from 119.5 to 121 µs, its `crossed` run completed 4 to 26 before the `recovery_id` and 2 to 23 after, 11 on average both times.
 - All of `tests/reproductions` last ran at commit 2195cb4b, on an overloaded machine. Six scripts failed there that are no known issues, and 0.6.0 behaved alike in paired runs of five.
   When starved, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2 to 5 times as much as 0.6.0.
@@ -183,6 +181,8 @@ These come from reading the code, and have no test yet.
 
 - A deploy that restarts 2,000 joiners in a minute takes 53 datagrams a second a host, and 3,800 on a single seed, which serves every load. The handshakes of their leads are extra.
 - Every host gets every record, four times. Records of several KiB that change often would exceed those rates.
+- Each `UpdateService` encodes and indexes the host's whole record, which takes about 0.4 ms with 7,000 ids. One user's 500 pipelined updates delayed another's gathers on that host by up to 280 ms.
+- A user who may not call a service can learn its versions from the error of a gather for an unknown one.
 - An active directory never becomes inactive again, unless all hosts restart at once.
 - A host keeps about 400 bytes for each joiner id that it has met, since its replay protection needs them.
 - The campaigns have no joiners. `JoinerFaultTest` covers them on a network without ports.
