@@ -182,7 +182,6 @@ These come from reading the code, and have no test yet.
 - A deploy that restarts 2,000 joiners in a minute takes 53 datagrams a second a host, and 3,800 on a single seed, which serves every load. The handshakes of their leads are extra.
 - Every host gets every record, four times. Records of several KiB that change often would exceed those rates.
 - Each `UpdateService` encodes and indexes the host's whole record, which takes about 0.4 ms with 7,000 ids. One user's 500 pipelined updates delayed another's gathers on that host by up to 280 ms.
-- A user who may not call a service can learn its versions from the error of a gather for an unknown one.
 - An active directory never becomes inactive again, unless all hosts restart at once.
 - A host keeps about 400 bytes for each joiner id that it has met, since its replay protection needs them.
 - The campaigns have no joiners. `JoinerFaultTest` covers them on a network without ports.
