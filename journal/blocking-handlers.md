@@ -31,7 +31,7 @@ only if an event arrives *during* a handler, and takes over only if the handler 
 
 A handler that replies and then goes on blocking must not hold its reply back. `Reply` therefore never leaves
 work for "after the handler": it writes to the daemon's socket, or runs the embedded node, on the spot. Only the answers of a
-[batch](run-to-completion.md) wait, and they wake a spare thread first.
+[batch](working-set.md#batches) wait, and a timer bounds that at 0.5 ms.
 
 Not built:
 

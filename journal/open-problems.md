@@ -146,8 +146,8 @@ These come from reading the code, and have no test yet.
 
 ## The data path
 
-- **A flow costs 2.1 times the CPU time of bare UDP,** against a target of 1.4, and `compare_probes.py --rate 1000` has 96% on time. The profile is flat; see [run-to-completion.md](run-to-completion.md).
-  A call still takes two iterations, three allocations and five system calls.
+- **A flow costs 2.1 times the CPU time of bare UDP,** against a target of 1.4, and `compare_probes.py --rate 1000` has 96% on time. A call still takes two iterations, three allocations and five system calls.
+  Prefetching gained a cold shard about 5%, and the code's layout nothing. The rest is probably cold branch prediction over 1,500 cache lines of code, so only less code or a profile-guided build removes it; see [working-set.md](working-set.md).
 - **One aggregator at 704 gathers a second has a p99 of 112 ms on 1.4 cores,** against targets of 30 ms and 1.2. An idle port still samples and paces; see [lead-data-path.md](lead-data-path.md).
 - **The capacity is 5% to 42% of the TLS program's, and no higher than in 0.6.0.** Batches hardly form, because the shedder acts first and a lead seldom has two gathers in one iteration; see [event-loop-cost.md](event-loop-cost.md).
 - The receive thread starts even on one CPU, and takes over 40% of it.
