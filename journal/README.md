@@ -83,6 +83,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Dead hosts on the local subnet, and other faults of the network stack](dead-neighbours.md)
 - [Leaving a failed path by another source port](source-ports.md)
 - [Offloads and I/O threads](io-threads.md)
+- [Several cores for one node](several-cores.md)
 - [One bulk flow](bulk-throughput.md)
 
 ## Stored coflows and recovery

@@ -1,5 +1,7 @@
 # Offloads and I/O threads
 
+These two threads have been replaced by [partitions](several-cores.md).
+
 ## Problem
 
 The protocol runs on one thread. A busy host needs more than one core for sockets and the cipher, but

@@ -150,9 +150,9 @@ These come from reading the code, and have no test yet.
   Prefetching gained a cold shard about 5%, and the code's layout nothing. The rest is probably cold branch prediction over 1,500 cache lines of code, so only less code or a profile-guided build removes it; see [working-set.md](working-set.md).
 - **One aggregator at 704 gathers a second has a p99 of 112 ms on 1.4 cores,** against targets of 30 ms and 1.2. An idle port still samples and paces; see [lead-data-path.md](lead-data-path.md).
 - **The capacity is 5% to 42% of the TLS program's, and no higher than in 0.6.0.** Batches hardly form, because the shedder acts first and a lead seldom has two gathers in one iteration; see [event-loop-cost.md](event-loop-cost.md).
-- The receive thread starts even on one CPU, and takes over 40% of it.
-- A node has one event loop. A partition by peer fits the code, since keys, counters, replay windows and batches are all by peer, and the envelope has the host id in clear text for `SO_REUSEPORT`.
-  It must start only under load, because more threads make a cold shard dearer.
+- **One node on four cores has 41% to 84% on time at 2,000 gathers a second,** against a target of 99.9%, and holds 1,000. Three cores carry about twice what one does, against 2.5 times, and one core has 60% of the minimal program's rate.
+  The planner's thread is the limit, and an overload sustains itself there; see [several-cores.md](several-cores.md). No idle machine was measured.
+- On a busy machine, three CPUs carried 75,000 flows of 20 KB a second, against 93,000 in 0.6.0, and used only 1.1 cores. That is undiagnosed.
 - **A cold flow through `coflowd` takes 0.8 to 0.9 of 0.6.0's CPU time,** against a target of 0.7. Its three wake-ups remain, and profile-guided optimization would gain 7%; see [daemon-exchange.md](daemon-exchange.md).
   An idle daemon uses about 2 ms of CPU time a second.
 - Replies of several MB all end at about the same time, and then cross the job's socket one after another. Granting them in sequence would hide that.
