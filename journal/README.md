@@ -54,6 +54,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [One estimator of the fabric, from delay and loss](fabric-estimator.md)
 - [What admission may take for an overload](admission.md)
 - [A limit on a lead's running gathers](concurrency-limit.md)
+- [Needless shedding, and a slow host's second round trip](needless-shedding.md)
 - [Measuring the base round trip](base-round-trip.md)
 - [Shedding by one controller, measured end to end](shedding.md)
 - [Shedding stored coflows in their spec](shedding-in-the-spec.md)

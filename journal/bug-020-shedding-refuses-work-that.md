@@ -29,4 +29,6 @@ With the [concurrency limit](concurrency-limit.md), one stall of a busy lead cou
 change the seed had 70% to 74%, since the limit then follows the mean delay, which the noise keeps above the target. Seed 21015 has 46% on time (12% to 47% with small changes of the controller), against 41% without shedding.
 Of seeds 9360 to 9379, shedding costs 9369 3.6 points and 9371 2.0, and the others under 1.
 
+The shedding for single slow hosts on a noisy fleet had another cause, which is [fixed](needless-shedding.md). That entry also has the cause of seed 21015, and three more attempts.
+
 **Tests**: `tests/reproductions/gather/shedding_refuses_feasible_gathers.py`, expected to fail.

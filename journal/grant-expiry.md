@@ -62,3 +62,5 @@ for which a Ping waited in its responder's socket is taken off the round trip.
 
 What remains is a lead whose clock runs fast while all its frames are delayed. That hides as much delay as the clock gains,
 which is 50 ms in 250 s without slewing. After that long a silence the offset is discarded.
+
+A reply's grant has since been [extended to 180 ms](needless-shedding.md#the-second-round-trip).

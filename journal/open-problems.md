@@ -73,7 +73,6 @@ These come from reading the code, and have no test yet.
   On 198 processes, a rack that was paused for 3 s left 97.7%. All three figures precede the trials, the silences and the cheaper data path.
 - In the simulator, a zone's fault that moves every 333 ms leaves 96% if its CPUs are 200 times slower. The shared list has no record for a whole zone.
 - The changes for slow hosts lowered seed 6083 of the performance campaign from 79% to 72%, and noisy `compute` with three replicas by 1.6 points.
-- A lost reply after a stall waits for two thirds of the timeout. With 2% loss the slowest gathers take 2.3 s of 3, against 0.8 s in 0.6.0.
 - If over half of the queries are bad when a replica starts to fail, a few valid ones fail too.
 - The tuning headers have 182 constants and the classes about 30 local ones, against a target of 187 in all.
 - On 56 VMs, one of three runs of `compute` at load 1 with 3 replicas had 57% on time, against a target of 87%. It is undiagnosed.
