@@ -19,6 +19,7 @@ class SheddingTest : public testing::Test {
     std::vector<HostId> leads{0};
     std::vector<HostId> shards{1, 2, 3};
     uint32_t random_shard_count = 0;  // If nonzero, each gather calls this many of `shards`.
+    ReplicaList replicas;             // If not empty, those of one further shard.
     Duration callback_delay{};
     Duration callback_time{};  // If nonzero, one thread runs the callbacks, and sets the delay.
     std::string service = "search";
@@ -83,6 +84,7 @@ class SheddingTest : public testing::Test {
       hosts.resize(load.random_shard_count);
     }
     for (const HostId host : hosts) request.shards.push_back({host});
+    if (!load.replicas.empty()) request.shards.push_back(load.replicas);
     request.callback_delay = load.callback_delay;
     load.offered_count += load.is_counted;
     lead.SetUid(load.uid);
@@ -264,6 +266,17 @@ TEST_F(SheddingTest, SeveralSlowHostsDoNotShedTheGathersThatAvoidThem) {
   const Load& uninvolved = AddLoad({.rate = 5, .shards = {5, 6, 7}});
   Run(0s, 6s);
   EXPECT_EQ(uninvolved.complete_count, uninvolved.offered_count);
+}
+
+TEST_F(SheddingTest, LateReplicaOfAnOverloadedHostKeepsGathersFromBeingShed) {
+  Start();
+  cluster->GetFabric().SetImpairments(2, {.delay = 10ms});
+  AddLoad({.rate = 4 * kCapacity, .leads = {0, 3}, .shards = {1}});
+  AddLoad({.rate = 100, .leads = {7}, .shards = {2, 4, 5, 6}});
+  const Load& replicated =
+      AddLoad({.rate = 20, .leads = {7}, .shards = {4, 5, 6}, .replicas = {1, 2}});
+  Run(0s, 4s);
+  EXPECT_EQ(replicated.shed_count, 0);
 }
 
 TEST_F(SheddingTest, StolenCpuTimeShedsNothing) {
