@@ -74,6 +74,8 @@ Reading requests first would cost nothing, but needs a second socket or a reorde
 
 Pacing costs the slow lead second grants and wake-ups. That pays only if the other gathers would otherwise wait for this host alone. The last row had a limit of 7.5% of the hosts; the default is 10%.
 
+With all changes, 16 slow hosts among 2,000 leave 83.1, 81.9 and 79.6 on time with one replica (seeds 71 to 73), against 60 to 63 on earlier seeds and a target of 75. The earlier fall from 70 was not bisected.
+
 ## Smaller findings
 
 - **Most proven losses were none.** A retry that overtook a slow relay counted as a lost request, and refilled the retry budget. It no longer does while most shards respond, which took the proofs from 0.35% of the flows to 0.16%.

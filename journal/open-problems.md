@@ -68,7 +68,9 @@ These come from reading the code, and have no test yet.
 
 - **On 2,000 hosts with one replica, 32% to 55% of the gathers are on time, against 67% to 76% over bare UDP.** Up to 39% are shed, although the slow hosts are not late from load; see [the runs](slow-hosts-on-machines.md#the-third-question).
   With three replicas, two of three runs had 0.58 of bare UDP's misses, against a target of 0.5.
-- **The simulator's fleet with 16 slow hosts and one replica has fallen from 70% to between 60% and 63%,** against a target of 75%. The cause is not found.
+- In the simulator's model of slow wake-ups, one replica has 41% on time against about 50% for bare UDP. Second grants for large replies cost 3 of those points; see [needless-shedding.md](needless-shedding.md).
+- A slow host's first large gather still blocks the calls of other leads, as does every one while over a tenth of the hosts are late. Reading requests before replies would end that.
+- A noisy fleet at ten times its load needs 1 to 1.5 s to start shedding, in the simulator. The leads of stored coflows still share their evidence against a host, so a slow one can get those shed needlessly.
 - With 20 or 8 starved hosts among 400, `compare_probes.py` last had 97.9% and 97.3%, against targets of 99.7% and 99.5%; see [admission.md](admission.md#real-processes). Starved leads caused most of the misses.
   On 198 processes, a rack that was paused for 3 s left 97.7%. All three figures precede the trials, the silences and the cheaper data path.
 - In the simulator, a zone's fault that moves every 333 ms leaves 96% if its CPUs are 200 times slower. The shared list has no record for a whole zone.
@@ -98,8 +100,8 @@ These come from reading the code, and have no test yet.
 
 ## Overload
 
-- **Three of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets:** `receiver-cpu`, `shared-cpu` and `every-cpu`. A shed gather costs a starved daemon 10 µs,
-  so ten times the capacity needs shedding in the client. The stored rows have not been measured since 0.5.0.
+- **Three of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets.** On a heavily loaded machine, `shared-cpu` last had 82, 74 and 71, and `every-cpu` 88, 57 and 29.
+  `receiver-cpu` had medians of 95, 94 and 38 over five or six runs, and 3 of those 16 runs had not recovered after 1 s. That is undiagnosed; a shed gather costs a starved daemon 10 µs, and the client sheds none. The stored rows have not been measured since 0.5.0.
 - An expiry after withheld grants counts as a plan's victim, and so can start shedding, which narrows the rule that a planned wait is no sign of congestion. That change and the one for a full socket have no tests.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
