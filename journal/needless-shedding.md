@@ -44,7 +44,7 @@ The likely cause is that a shard counted as blocked if one replica had a thresho
 
 ## The second round trip
 
-With almost no shedding, the machines still had 14% to 32% on time. A log of each missed gather showed that 62% to 66% of those with few absent shards had the announcement of a reply, but not its bytes.
+With almost no shedding, the machines still had 14% to 32% on time. A log of each missed gather showed that 62% to 70% of those with few absent shards had the announcement of a reply, but not its bytes.
 The worst hosts read a request about 100 ms late. Its grant had then [expired](grant-expiry.md), so they announced the reply, and waited as long again for the next grant.
 
 The model of stalls hid that, because a host that has just resumed runs for a whole period. On those VMs each wake-up of a halted vCPU waits anew.

@@ -101,7 +101,7 @@ These come from reading the code, and have no test yet.
 ## Overload
 
 - **Three of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets.** On a heavily loaded machine, `shared-cpu` last had 82, 74 and 71, and `every-cpu` 88, 57 and 29.
-  `receiver-cpu` had medians of 95, 94 and 38 over five or six runs, and 3 of those 16 runs had not recovered after 1 s. That is undiagnosed; a shed gather costs a starved daemon 10 µs, and the client sheds none. The stored rows have not been measured since 0.5.0.
+  `receiver-cpu` had medians of 95, 85 and 38 over five or six runs, and 3 of those 16 runs had not recovered after 1 s. That is undiagnosed; a shed gather costs a starved daemon 10 µs, and the client sheds none. The stored rows have not been measured since 0.5.0.
 - An expiry after withheld grants counts as a plan's victim, and so can start shedding, which narrows the rule that a planned wait is no sign of congestion. That change and the one for a full socket have no tests.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
