@@ -26,7 +26,7 @@ Two copies of one variant differed by up to 3%, so a smaller gain is not establi
 | The C and C++ libraries, and the clock | 4.3 | 13.5 |
 
 Leading is 14 µs of a flow, half of it in the kernel. In a steady state a call comes with 0.03 second grants, 0.014 queue probes, 0.002 retries and 1.14 receive calls, and bare UDP sends as many datagrams.
-So extra wake-ups explain a few µs, and four fifths of the difference are user time. That is about 17,000 instructions outside the cipher, which take 3 µs when they are warm.
+So extra wake-ups explain a few µs, and about three quarters of the difference are user time. That is about 17,000 instructions outside the cipher, which take 3 µs when they are warm.
 
 ## What a miss costs
 
