@@ -26,7 +26,7 @@ BASE_PORT = 19000
 CLUSTER_SETTINGS = {"mtu": 9000, "link_mbps": 100_000, "port_buffer_bytes": 4 << 20}
 COFLOW_SYSTEMS = ["embedded", "daemon"]
 # Where the first search of each system starts, for replies of 2 KB.
-INITIAL_FLOWS_PER_SECOND = {"embedded": 100_000, "daemon": 50_000, "tls": 400_000, "grpc": 20_000}
+INITIAL_FLOWS_PER_SECOND = {"embedded": 50_000, "daemon": 25_000, "tls": 200_000, "grpc": 10_000}
 
 
 def find_capacity(
@@ -80,7 +80,8 @@ def compare_systems(
             ]
             result = find_capacity(args, directory, system, shard_count, flags)
             runs[system].append(print_result({"system": system, **labels, **result}))
-            rates[system] = result.get("rounds_per_second") or rates[system]
+            # The first trial meets cold processes, and its failure would cap the whole search.
+            rates[system] = result.get("rounds_per_second", 0) / 2 or rates[system]
     figure = "p50_ms" if args.latency_rate else "rounds_per_second"
     medians = {system: compute_median(runs[system], figure) for system in runs}
     ratios = {
