@@ -149,8 +149,10 @@ These come from reading the code, and have no test yet.
 
 - **A flow costs 2.1 times the CPU time of bare UDP,** against a target of 1.4, and `compare_probes.py --rate 1000` has 96% on time. A call still takes two iterations, three allocations and five system calls.
   Prefetching gained a cold shard about 5%, and the code's layout nothing. The rest is probably cold branch prediction over 1,500 cache lines of code, so only less code or a profile-guided build removes it; see [working-set.md](working-set.md).
-- **One aggregator at 704 gathers a second has a p99 of 112 ms on 1.4 cores,** against targets of 30 ms and 1.2. An idle port still samples and paces; see [lead-data-path.md](lead-data-path.md).
-- **The capacity is 5% to 42% of the TLS program's, and no higher than in 0.6.0.** Batches hardly form, because the shedder acts first and a lead seldom has two gathers in one iteration; see [event-loop-cost.md](event-loop-cost.md).
+- **One aggregator at 704 gathers a second has a p99 of 49 to 282 ms on 1.1 to 1.4 cores** of a busy machine, against targets of 30 ms and 1.2. In the simulator with jitter, about one seed in five has [only 90% to 97% on time](long-paths.md#the-headroom-of-a-busy-port), which is undiagnosed.
+- **The capacity is 16% to 26% of the TLS program's at 2 KB, and about 70% at 20 KB,** against targets of 50% and 100%; see [request-batches.md](request-batches.md#results). The lead's event loop is the limit, with a flat profile.
+  Only gathers with equal sets of hosts form batches, and a new lead forms none for its first six gathers. No batch has been measured on separate machines, where a hold costs latency.
+- An overloaded lead spends 14% of its time in the ingress plan, which keeps it overloaded.
 - **One node on four cores has 41% to 84% on time at 2,000 gathers a second,** against a target of 99.9%, and holds 1,000. Three cores carry about twice what one does, against 2.5 times, and one core has 60% of the minimal program's rate.
   The planner's thread is the limit, and an overload sustains itself there; see [several-cores.md](several-cores.md). No idle machine was measured.
 - On a busy machine, three CPUs carried 75,000 flows of 20 KB a second, against 93,000 in 0.6.0, and used only 1.1 cores. That is undiagnosed.
@@ -159,7 +161,6 @@ These come from reading the code, and have no test yet.
 - Replies of several MB all end at about the same time, and then cross the job's socket one after another. Granting them in sequence would hide that.
 - With one call for each host, the gRPC bridge takes 1.8 times the CPU time of direct calls, against a target of 1.5.
 - Small stored flows are as costly as in 0.6.0.
-- `compare_capacity.py` understates gRPC about five times, perhaps for lack of tcmalloc.
 
 ## Gather transport
 

@@ -43,6 +43,32 @@ My first padding byte was the tag of `doctor`'s probes, so the runtime dropped t
 With batches the lead is the limit. Driven alone with warm caches, its core takes 7,300 instructions and 0.9 to 1.3 µs for a flow of 2 KB. Encoding the request is 30% of those, the checksum 11%, and the estimators 13%.
 In a process the same code takes about 4 µs, with a flat profile whose top lines are the first access to a `Shard`. So requests now prefetch their shards, a check visits only requested shards, and a complete gather skips one pass. These were not measured apart.
 
+## Results
+
+`compare_capacity.py`: gathers a second with 99% within 50 ms, as the median and range of three alternating searches, or of six for coflow and TLS in the last row. The load average was 50 to 180.
+*Before* is one search of f9878f1d. *Now* also has the cheaper shards, the link's threads and the new admission. gRPC ran in a separate series for the rows of 2 KB.
+
+| Shards and reply | Before | Now | TLS program | Now / TLS | Target | gRPC | Now / gRPC |
+|---|---|---|---|---|---|---|---|
+| 32, 2 KB | 1,953 | 5,430 (4,242-6,554) | 20,724 (17,170-24,139) | 26% | 50% | 791 (791-839) | 6.9 |
+| 200, 2 KB | 184 | 550 (236-1,167) | 3,434 (1,638-3,475) | 16% | 50% | About 90 | 6 |
+| 32, 20 KB | 1,778 | 1,677 (1,491-1,886) | 2,471 (1,638-2,779) | 68% | 100% | 506 | 3.3 |
+| 200, 20 KB | 118 | 202 (105-320) | 272 (130-351) | 74% | 100% | 40 (30-64) | 5 |
+
+The gRPC peer now starts its calls on the caller's thread and links tcmalloc, which tripled its capacity at 32 shards. That is still a third below the earlier harness's 1,242 on a quiet machine.
+
+At 200 shards of 2 KB, every search but one was capped by its first trial, which failed at 250 to 584 gathers a second. A new lead batches only after about six gathers have ended, and its first trial also meets cold processes.
+The one search that started at 118 reached 1,167.
+
+`data_path_bench`, three alternating pairs on seeds 21 to 23. Its gathers vary in width in the first two rows, so they form no batches there.
+
+| Figure | Before | Now | Target |
+|---|---|---|---|
+| 704 gathers a second: on time, % | 54, 70, 100 | 80, 99.9, 100 | 99.9 |
+| There: p99, ms; cores | 280, 277, 113; 1.2 to 1.3 | 282, 184, 49; 1.1 to 1.4 | 30; 1.2 |
+| Thousand flows a second on one core, 5 KB | 185 (182-271) | 224 (202-308) | The minimal program's 381 |
+| 20 KB | 61 (44-70) | 86 (79-101) | 182 |
+
 ## Limits
 
 Only gathers with the same set of hosts share a batch. Replicas that take turns form one set for each turn, but gathers to random subsets never do.
