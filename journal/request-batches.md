@@ -51,7 +51,7 @@ In a process the same code takes about 4 µs, with a flat profile whose top line
 | Shards and reply | Before | Now | TLS program | Now / TLS | Target | gRPC | Now / gRPC |
 |---|---|---|---|---|---|---|---|
 | 32, 2 KB | 1,953 | 5,430 (4,242-6,554) | 20,724 (17,170-24,139) | 26% | 50% | 791 (791-839) | 6.9 |
-| 200, 2 KB | 184 | 550 (236-1,167) | 3,434 (1,638-3,475) | 16% | 50% | About 90 | 6 |
+| 200, 2 KB | 184 | 550 (236-1,167) | 3,434 (1,638-3,475) | 16% | 50% | 79 (66-106) | 7 |
 | 32, 20 KB | 1,778 | 1,677 (1,491-1,886) | 2,471 (1,638-2,779) | 68% | 100% | 506 | 3.3 |
 | 200, 20 KB | 118 | 202 (105-320) | 272 (130-351) | 74% | 100% | 40 (30-64) | 5 |
 
