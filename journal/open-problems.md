@@ -93,7 +93,6 @@ These come from reading the code, and have no test yet.
 ## Shards and versions
 
 - Nested gathers choose among the versions with the most shards, so a new version with more shards [ignores its weight](tree-version.md#coverage) unless the aggregators have versions. Their least canary share is about 0.4%.
-- A tree that calls two services can [mix the empty version with another](tree-version.md#services-without-versions) on the second, while one lead has learned of no other version of it.
 - The gRPC bridge does not link a server's gathers to its call, so a middle tier must pass the version itself.
 - The `shards` campaign has no joiners. `JoinerFaultTest` covers joiners that pick one id, without versions or nested gathers.
 - At a daemon of 0.6.0, a gather by id ends with `kNodeLost`, and not with an error that names the release.
