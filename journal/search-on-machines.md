@@ -48,3 +48,7 @@ Without those four records there is no split. Probes now count only after the fi
 
 A reply's grant now outlasts most stalls, and a gather is shed only if all replicas of a shard are overloaded. Does one replica now come close to bare UDP, do priorities still converge within 200 ms,
 and what do the shuffle and its faults cost the queries when no machine is saturated by the layout?
+
+## The fourth question
+
+On one machine, a restarted daemon's port refuses datagrams at once, and a round trip takes microseconds. Does a rolling upgrade from 0.6.0 fail queries on 16 separate machines?
