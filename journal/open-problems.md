@@ -29,7 +29,7 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - `OverloadTest.RetransmissionsDoNotAddToTheOverload` is close to its floor of 5 of 231 coflows. With 14 CPU times from 119.5 to 121 µs, its `crossed` run completed 4 to 26 before the `recovery_id` and 2 to 23 after, 11 on average both times.
 - All of `tests/reproductions` last ran at commit 2195cb4b, on an overloaded machine. Six scripts failed there that are no known issues, and 0.6.0 behaved alike in paired runs of five.
   When starved, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2 to 5 times as much as 0.6.0.
-- **The [check with an operator](operator-check.md) passed only 15 of 24 runs,** at a load average of 80 to 130 and before the placement by racks. None had a wrong answer or erased a last copy. Repeat it on a quiet machine.
+- **The [check with an operator](operator-check.md) passed only 21 of 28 runs,** on a loaded machine and at commits up to 43401135. Two failures were K1411, four had late notices, and one is the gap in the checker above. Repeat it on a quiet machine.
   Three runs on loaded machines have had undiagnosed priority splits of 0.4 to 0.5 s.
 - A drain that starts as a tenth of the fleet fails ends within 10 s on only half of the hosts, and `init` is refused if 8,000 of 10,000 listed hosts have never run; see [voter-placement.md](voter-placement.md).
 - Clusters of up to eight unlabelled hosts, and the scenario tests, keep the id order of voters.
@@ -66,8 +66,9 @@ These come from reading the code, and have no test yet.
 
 ## Workers and replicas
 
-- **On 2,000 hosts with one replica, 32% to 55% of the gathers are on time, against 67% to 76% over bare UDP.** Up to 39% are shed, although the slow hosts are not late from load; see [the runs](slow-hosts-on-machines.md#the-third-question).
-  With three replicas, two of three runs had 0.58 of bare UDP's misses, against a target of 0.5.
+- **On 2,000 quiet hosts with three replicas, coflow misses 0.8 to 1.2 times as many gathers as bare UDP,** against a target of 0.5. One replica is within 5 points there.
+  On a noisy cluster it was 45 to 55 points below bare UDP before the grant of a reply was lengthened, and has not been measured on one since; see [the runs](search-on-machines.md).
+- **That grant of 180 ms leaves P3 a margin of 20 ms.** One run on 250 machines had two splits of 202 and 204 ms among 190,000 gathers, with clocks that were accurate to 9 ms.
 - In the simulator's model of slow wake-ups, one replica has 41% on time against about 50% for bare UDP. Second grants for large replies cost 3 of those points; see [needless-shedding.md](needless-shedding.md).
 - A slow host's first large gather still blocks the calls of other leads, as does every one while over a tenth of the hosts are late. Reading requests before replies would end that.
 - A noisy fleet at ten times its load needs 1 to 1.5 s to start shedding, in the simulator. The leads of stored coflows still share their evidence against a host, so a slow one can get those shed needlessly.
@@ -116,9 +117,11 @@ These come from reading the code, and have no test yet.
 - The controller's constants were chosen partly on `SheddingTest` and `CapacityTest`, so those tests are no independent evidence for it.
 - In the simulator, gathers keep 62% of a sender's CPU at twice its capacity, and 30% of the admitted miss when every CPU is overloaded. Both are undiagnosed.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
-- With `search` on 250 VMs, 41% of the stored coflows were shed at the normal rate.
+- **With `search` through 2,000 daemons, 89% to 93% of the gathers and at most 45% of the stored coflows are on time.** At twice the rate fewer gathers complete than at the normal one, and at five times almost none,
+  since no stored coflow is then shed. The start of a shuffle of 80 GB costs half of the gathers for 4 s, and 3 points afterwards; see [the runs](search-on-machines.md#the-third-question).
+- During a rolling upgrade from 0.6.0, 29% of the stored coflows were refused. Whether the upgrade caused that is unknown.
 - **On 56 machines, 5 and 10 times the rate gave 780 to 1,000 and 570 gathers a second,** against 1,310 at twice the rate. [Earlier builds](gathers-on-machines.md#release-050)
-  met both targets on other VMs. Restarts and power loss at scale are not measured.
+  met both targets on other VMs.
 
 ## Ports and bulk
 
@@ -159,7 +162,7 @@ These come from reading the code, and have no test yet.
   An idle daemon uses about 2 ms of CPU time a second.
 - Replies of several MB all end at about the same time, and then cross the job's socket one after another. Granting them in sequence would hide that.
 - With one call for each host, the gRPC bridge takes 1.8 times the CPU time of direct calls, against a target of 1.5.
-- Small stored flows are as costly as in 0.6.0.
+- A shuffle of small flows writes 2.3 times its payload, against a target of 2.2. It reached 58% to 87% of a busy disk's rate, against 80%; see [direct-log-writes.md](direct-log-writes.md#when-to-prewrite).
 
 ## Gather transport
 

@@ -49,6 +49,18 @@ Without those four records there is no split. Probes now count only after the fi
 A reply's grant now outlasts most stalls, and a gather is shed only if all replicas of a shard are overloaded. Does one replica now come close to bare UDP, do priorities still converge within 200 ms,
 and what do the shuffle and its faults cost the queries when no machine is saturated by the layout?
 
+The [performance page](../docs/performance-machines.md#2000-hosts-on-250-machines) has the figures. This cluster was quiet, so they do not show that the longer grant has closed the gap on a noisy one.
+
+- **The first runs of `search` were spoiled.** One VM's tunnel had saturated, so that its sends were up to 50 s late, and a second followed at five times the rate. The tunnels stayed saturated while their daemons ran.
+  Whether our traffic to a nearly silent machine keeps it so is not known. A new cluster accepts no stored coflow until every host has responded, so the first shuffle never started. I replaced both VMs and ran again.
+- **Stored coflows cost the gathers about 8 points,** if the first run's `uniform` is a guide. They are a tenth of the coflows, and raise the median machine from 1.5 to 2.2 busy CPUs.
+- **At five times the rate no stored coflow was shed, and three quarters of the gathers were.** That is the wrong victim again. Embedded nodes with only gathers had kept their goodput.
+- **The start of the shuffle costs half of the gathers for 4 s.** That is undiagnosed; its 160,000 Offers and the senders' copies all start at once.
+- **Both priority splits were replies of gathers that had completed 200 ms earlier.** The grant of 180 ms leaves 20 ms for a stall between its check and the send, and for the clocks' error of up to 9 ms each.
+- The checker counted unfinished requests in the spoiled runs, and four in the upgrade. The steps wait only 3 s for those, where the default is 60 s, so that count proves nothing.
+
 ## The fourth question
 
 On one machine, a restarted daemon's port refuses datagrams at once, and a round trip takes microseconds. Does a rolling upgrade from 0.6.0 fail queries on 16 separate machines?
+
+No gather failed beyond the background rate. Stored coflows were refused for the first 40 s, which had begun just before the first restart. The run needed a control without restarts, and had none.

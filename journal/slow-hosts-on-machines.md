@@ -57,7 +57,8 @@ A zone's slow handlers that move every 333 ms left 98.6, 99.8 and 99.9 with seed
 Does the combination that was kept, with the cheaper data path and the new admission, reach half of bare UDP's misses with three replicas, and come within 5 points with one?
 
 These are runs of 6 s at commit 2195cb4b, in turn on one cluster, with seeds 11 to 13. The median VM lost 0.2 to 0.8 vCPUs, and the worst 2.4 to 3.
-The [performance page](../docs/performance-machines.md#2000-hosts-on-250-machines) has the shares on time.
+With three replicas 87.3, 94.3 and 88.5 percent were on time, against 78.3, 75.0 and 80.2 over bare UDP and 26.7, 32.6 and 40.4 in 0.6.0.
+With one, 31.9, 55.3 and 36.0 were, against 66.7, 76.1 and 73.9, and 22.6 in 0.6.0.
 
 **Three replicas: nearly.** The misses were 0.58, 0.23 and 0.58 of bare UDP's, and 0.45 over all three runs. The good run had half of the stolen time of the bare run before it, so it flatters us.
 At most 0.4% were shed. Of the gathers with timeouts from 100 ms, 97% to 99% were on time, and of those under 30 ms only 14% to 44%. A flow took 136 to 151 µs of CPU time, against about 200 in the first run and 67 over bare UDP.
