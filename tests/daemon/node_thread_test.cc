@@ -78,7 +78,9 @@ class SaturatedNodeTest : public ClusterTest {
     const auto reply_count = std::make_shared<uint32_t>(0);
     client.GatherAsync(
         options_,
-        [reply_count](const Reply& reply) {
+        [this, reply_count](const Reply& reply) {
+          // A host that is stopping refuses the calls of its own new gathers too.
+          if (reply.error && is_stopping && reply.shard_index % kHostCount == 0) return;
           ++*reply_count;
           EXPECT_EQ(reply.payload.GetText(), MakeReply(reply.shard_index));
           for (const Time end_time = Clock::now() + 4us; Clock::now() < end_time;) continue;
@@ -96,6 +98,7 @@ class SaturatedNodeTest : public ClusterTest {
   }
 
   std::atomic<int> complete_count = 0;
+  std::atomic<bool> is_stopping = false;
 
  private:
   GatherOptions options_{.service = "test", .timeout = kGatherTimeout};
@@ -115,6 +118,7 @@ TEST_F(SaturatedNodeTest, GathersCompleteAsTheLoadComesAndGoes) {
 TEST_F(SaturatedNodeTest, StopsUnderLoad) {
   StartLoad(INT32_MAX / 2);
   ASSERT_TRUE(WaitUntil([&] { return complete_count >= 300; }));
+  is_stopping = true;
   clients_[0].reset();
   EXPECT_TRUE(IsOk(Client::StartEmbedded(GetEmbeddedOptions(0))));
 }

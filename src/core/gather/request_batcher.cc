@@ -56,7 +56,7 @@ std::shared_ptr<RequestBatch> RequestBatcher::AddGather(Gather& gather, const Sh
   batch->work += work;
   batch->max_port_time = std::min(batch->max_port_time, max_delay);
   const bool expects_more =
-      std::exchange(hosts.arrival_time, services_.now) + max_delay > services_.now &&
+      std::exchange(hosts.arrival_time, services_.now) > services_.now - max_delay &&
       has_room(*batch);
   batch->release_time =
       std::min(batch->release_time, services_.now + (expects_more ? max_delay : 0s));
