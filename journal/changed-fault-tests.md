@@ -89,7 +89,7 @@ Its own two changes, in the first table, have had no second review.
 |---|---|---|
 | `failure-domains`, loosened after 4 of 1,000 seeds had failed | It excused `outcome_unknown` for every coflow of a lost lead after any crash. [The documented limit](../docs/api.md#lost-hosts) needs a receiver without the outcome, and a restarted witness | The lead must have had a running coflow or an unrecorded outcome, and one of its witnesses must have crashed. Those four seeds and 600 from 720000 pass. The rule still covers all coflows of such a lead |
 | `FailureDomainCampaignTest` | It ran seed 700073 through `RunScenario`, which is not the mix `failure-domains` | It calls `RunSeed`. The seed passes in `coflow sim` |
-| The partitioned cases of `SupersededHistoryTest.RemovedVoters*` and `superseded_history_undoes_release` | They end before their assertion. With the old steps, real daemons **deliver a released flow** | [K1003](bug-1003-superseded-history-undoes-release.md) is open again, with a script that is expected to fail |
+| The partitioned cases of `SupersededHistoryTest.RemovedVoters*` and `superseded_history_undoes_release` | They end before their assertion. With the old steps, real daemons **deliver a released flow** | [K1003](bugs/bug-1003-superseded-history-undoes-release.md) is open again, with a script that is expected to fail |
 
 | Weaker, and not restored | Change |
 |---|---|
@@ -97,7 +97,7 @@ Its own two changes, in the first table, have had no second review.
 | `UndrainAfterTheLoss...`, `drained_cluster_depends_on_one_host` | `recover` is refused until the silent registrar is declared removed. The product promises less |
 | `HostThatHasResumedASupersededHistory...` | Six hosts and a declaration replace four and an omission, which is now refused. Its checks of the read are unchanged |
 | `UnansweredHandshakesDelayLaterOnes` | 93 peers instead of 78, because the search has its own window. The product costs more |
-| `FleetOperationTest` | Its drain starts 40 s after the failure. No test bounds a drain that starts with it; see [K1110](bug-1110-drain-waits-for-set-without-quorum.md) |
+| `FleetOperationTest` | Its drain starts 40 s after the failure. No test bounds a drain that starts with it; see [K1110](bugs/bug-1110-drain-waits-for-set-without-quorum.md) |
 | `fleet/rack_outage --no-labels`, `fleet/rack_removed` | They accept `recover --assume-current`: on up to 7 hosts, and on any number unless labels and `--control` are given |
 | `BulkCoflowWithoutWitnesses...` | The error replaces a miss that can be wrong, which is right. Nothing replaces its check of `unreachable_peers` |
 

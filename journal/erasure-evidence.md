@@ -72,7 +72,7 @@ So the replacement of one disk does leave a few orphans: the copies of the coflo
 - **The same directory is not enough.** In `many-disks` seeds 228 and 237, a repeated `Send` wrote a copy for an empty receiver, which then ran `coflow recover`. The id in a Pong now changes with each recovery.
   A copy that an unacknowledged `Send` writes after the recovery, or for a host that then starts its first history (seed 75120192), is still erased. Its job has got `outcome_unknown`, and has the source.
 - **"A manifest that the catch-up erases was released"** is false for a host that returns after `removed_host_ids` has listed it for `copy_retention`, since its witnesses then erase its facts. That evidence now counts only
-  for a restored directory. The price is that an undeclared rollback to before a release leaves orphans. It is also false if the witnesses were rolled back ([K1063](bug-1063-many-disks-seeds-lose-flows.md)),
+  for a restored directory. The price is that an undeclared rollback to before a release leaves orphans. It is also false if the witnesses were rolled back ([K1063](bugs/bug-1063-many-disks-seeds-lose-flows.md)),
   so it needs a later watermark of the manifest's own epoch. Deleting it altogether would turn every released flow of a nightly backup into an orphan.
 - **Mirrored copies** were at first going to count as unconfirmed, which would have left orphans after each outage of more than 4 s. The offer carries the source's evidence instead.
 

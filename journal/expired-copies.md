@@ -1,7 +1,7 @@
 # Why a reused id can report lost flows
 
 The holders erase a declared host's copies after `copy_retention`. Its manifests go only once all voters agree
-([K700](bug-700-outdated-declaration-erases-flows.md)), which a voter's restart delays. A new host that takes the id in between
+([K700](bugs/bug-700-outdated-declaration-erases-flows.md)), which a voter's restart delays. A new host that takes the id in between
 gets the manifests and finds no copy. It raises `flows_lost`, and a `Read` fails with `data_loss`.
 
 The simulator shows this, and it is no bug: those flows were acknowledged and never released, and no host has them. Released flows are not counted,

@@ -5,7 +5,7 @@
 - None reacted to loss without a queue. Behind a policer, goodput was 1% to 10% of its rate.
 - A FIFO queue that other traffic kept full was taken for the base round trip, and goodput fell from 85% to 2%.
 - With a wrong `link_mbps`, the port's own queue also counted as an overloaded uplink, which cost 13 points.
-- A queue at one responder counted as an overloaded uplink too ([K968](bug-968-large-requests-stall.md)).
+- A queue at one responder counted as an overloaded uplink too ([K968](bugs/bug-968-large-requests-stall.md)).
 
 `FabricEstimator` now sends all probes, and assigns each delay and loss to [one cause](../docs/control-loops.md#capacity-of-a-port). The reactions to a slow port and to a shared link are those of
 [measured capacity](measured-capacity.md) and [shared uplinks](shared-uplinks.md). The count of constants in `port_tuning.h` fell from 123 to 93; about a dozen new ones are local to the peer layer.

@@ -49,7 +49,7 @@ Of 30 seeds of `RandomFullDiskTest.EverythingBecomesDurable`, 26 failed before a
 
 ## What remained
 
-[K17](bug-017-small-full-disk.md) has the cause and the fix of the following.
+[K17](bugs/bug-017-small-full-disk.md) has the cause and the fix of the following.
 
 A disk smaller than two segments of 32 MiB can still wedge at this write rate: 2 of 8 runs on 30 to
 62 MB, and none of 7 on 90 MB or more. No trace of the final code caught it. In earlier traces, each

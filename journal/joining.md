@@ -21,4 +21,4 @@ a lead avoids hosts that it has never heard. A relay and its target shake hands 
 
 - **Two joiners with one id would hear of each other through their digests.** They have the same successors, and displace each other's verification there, so every digest was dropped as a possible replay.
   In 9 of 598 seeded runs both kept the id. A host now sends its stored record to any joiner whose verified boot id differs from that record's.
-- **A reserved range needs no check.** Release 0.6.0 allows listed ids up to 65534; see [K1270](bug-1270-joiner-takes-listed-id.md).
+- **A reserved range needs no check.** Release 0.6.0 allows listed ids up to 65534; see [K1270](bugs/bug-1270-joiner-takes-listed-id.md).

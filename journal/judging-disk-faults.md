@@ -80,12 +80,12 @@ If those restores are undeclared and at block level, all but 76367066 and 761570
 | `many-disks` 228 and 237 | A receiver ran `recover` without a manifest, in the incarnation for which a copy was written, and the holder erased the last copy | `recover` ends the copies' generation |
 | `durability` 100180 | `Read` gave `data_loss` while the receiver's cluster file omitted the holder, and succeeded later | It gives `unavailable` until that holder is declared removed |
 | `membership` 66, 68 and 99 | No deputy ran for an absent owner without facts, which then needed `recover` and blocked a drain | Deputies run for every owner |
-| `durability` 200718 | An owner resumed a superseded history and confirmed a release there. It then found the recovered history, and discarded its table | It stops with a conflict. [K1003](bug-1003-superseded-history-undoes-release.md) remains while the recovered history is out of reach |
+| `durability` 200718 | An owner resumed a superseded history and confirmed a release there. It then found the recovered history, and discarded its table | It stops with a conflict. [K1003](bugs/bug-1003-superseded-history-undoes-release.md) remains while the recovered history is out of reach |
 | `durability` 201775 and 204021 | The gauges were 0 for two seconds although two witnesses had other directories | Those count as lagging |
 | 21 of about 7,500 `standard` seeds from 200001 | A rate limit that was learned from the losses of a fault outlived it, and small coflows missed 1.5 s after the heal | Only the losses of peers that are being heard count |
-| `durability` 201143 | A holder erased the copy of a failed `Send`, which had become the last one | See [K1060](bug-1060-copy-of-failed-send-is-erased.md) |
-| `durability` 200199 | A restored replica of an omitted owner kept `lagging_witnesses` at 1 | See [K1061](bug-1061-backup-of-omitted-owner-lags.md) |
-| `membership` 302046 | A host was lost in the millisecond after its addition, and needed `recover` at its return | See [K1062](bug-1062-host-lost-at-its-first-start.md) |
+| `durability` 201143 | A holder erased the copy of a failed `Send`, which had become the last one | See [K1060](bugs/bug-1060-copy-of-failed-send-is-erased.md) |
+| `durability` 200199 | A restored replica of an omitted owner kept `lagging_witnesses` at 1 | See [K1061](bugs/bug-1061-backup-of-omitted-owner-lags.md) |
+| `membership` 302046 | A host was lost in the millisecond after its addition, and needed `recover` at its return | See [K1062](bugs/bug-1062-host-lost-at-its-first-start.md) |
 
 ## Where the new checker was wrong
 
@@ -102,7 +102,7 @@ If those restores are undeclared and at block level, all but 76367066 and 761570
 
 One more report was the checker's. In `many-disks` 304093 on the core of commit 3102ee38, a recovered receiver returns to a backup of its superseded
 history, and 10 ms later a read with `allow_unknown_status` gets no flows. Failed reads shared a snapshot for 100 ms, so the checker saw the backup's sealed manifest, which the
-daemon must discard. Each now has its own; see [K1063](bug-1063-many-disks-seeds-lose-flows.md).
+daemon must discard. Each now has its own; see [K1063](bugs/bug-1063-many-disks-seeds-lose-flows.md).
 
 For the handed-over copies, two wrong guesses came first: to ask the running store for its groups, and to take a second snapshot half a round trip after
 the fault. Each fixed one seed, but small copies share a group, which stays until its last copy goes.

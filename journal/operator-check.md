@@ -47,11 +47,11 @@ About 60 earlier runs on 2 to 32 hosts, with seeds from 910100, found K1004 and 
 
 | Finding | Found by | State |
 |---|---|---|
-| [K1003](bug-1003-superseded-history-undoes-release.md): old voters undo a release after a `recover` and a lost disk | Reading the quorums | See its record |
+| [K1003](bugs/bug-1003-superseded-history-undoes-release.md): old voters undo a release after a `recover` and a lost disk | Reading the quorums | See its record |
 | An original directory that returns after the host has run on another is an undeclared rollback. With a second lost disk it undoes a release | A directed script, `returned_directory_undoes_release` | The fault model and the restore procedure now name it |
-| [K1004](bug-1004-late-miss-reports-release.md): `Read` reports a release that did not happen | Seed 910405 | Fixed |
-| [K1000](bug-1000-four-hosts-stop-after-disk-replacement.md), [K1001](bug-1001-idle-entries-block-disk-replacement.md): two disk replacements need an operator, unlike on 0.6.0 | Directed scripts | Open |
-| [K1002](bug-1002-upgrade-on-full-disks.md): an upgrade on full disks | A directed script | Fixed |
+| [K1004](bugs/bug-1004-late-miss-reports-release.md): `Read` reports a release that did not happen | Seed 910405 | Fixed |
+| [K1000](bugs/bug-1000-four-hosts-stop-after-disk-replacement.md), [K1001](bugs/bug-1001-idle-entries-block-disk-replacement.md): two disk replacements need an operator, unlike on 0.6.0 | Directed scripts | Open |
+| [K1002](bugs/bug-1002-upgrade-on-full-disks.md): an upgrade on full disks | A directed script | Fixed |
 | A backup that is copied over a newer directory makes the log corrupt, and the daemon refuses it | A directed script | The procedure now empties the directory first |
 
 These directed runs on idle daemons found nothing: replacing every disk twice in turn, on 2, 4 and 8 hosts; shrinking from 6 hosts to 2, by drains and by losses; replacing every host;

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A daemon that another had replaced returned released flows until its next heartbeat ([K1010](bug-1010-replaced-daemon-returns-released-flow.md)).
+A daemon that another had replaced returned released flows until its next heartbeat ([K1010](bugs/bug-1010-replaced-daemon-returns-released-flow.md)).
 The first fix assumed that every other answer needs a commit or a ballot check. That was wrong; see [the table](#which-answers-wait).
 
 ## Options

@@ -64,4 +64,4 @@ start, 4 without the rule for missing flows, 6 without the quarantine of an unco
 |---|---|
 | After two daemons overlapped with one id, a `Read` gave `outcome_unknown` just after a successful `Send` | Reproduced in the simulator: the `Read` had reached the replaced daemon, which had no record. It now asks its witnesses before it says so, and fails with `unavailable` and the cause |
 | After such an overlap, a successful coflow logged lost flows at every restart | Not reproduced in 300 simulated schedules of 31 coflows each (`DuplicateDaemonTest.RandomOverlapsLoseNoFlow` runs 20). It needs a holder to erase a copy on the word of a daemon that lacks the manifest, and such a copy is now an orphan, which the receiver fetches |
-| Two hosts that 0.5.0 had filled stayed stuck after an upgrade | Reproduced on real daemons. It is [K622](bug-622-filled-witnesses-block-restart.md): 0.5.0 left no space for a vote. `Read` names the disk, and after 1 MiB is freed on each host, all 206 coflows were read and released |
+| Two hosts that 0.5.0 had filled stayed stuck after an upgrade | Reproduced on real daemons. It is [K622](bugs/bug-622-filled-witnesses-block-restart.md): 0.5.0 left no space for a vote. `Read` names the disk, and after 1 MiB is freed on each host, all 206 coflows were read and released |

@@ -42,7 +42,7 @@ next gather. That pacing was removed again, because it ruined an overloaded lead
 ## Cost elsewhere
 
 Against 0.6.0, with seeds 41 to 43: `fanin` -0.2, `mixed` 0.0, the `compute` workloads -0.2, -0.3 and +0.1, and 1% loss -0.2 and 0.0 points on average. **`racks` lost 1.0, 4.5 and 4.9.** The cause
-was elsewhere; see [K1070](bug-1070-racks-lose-against-0.6.0.md). It varies by 2 points with any change, and the fabric estimator changed at the same time. Over 90 fresh seeds of the performance campaign the mean is +0.08; the worst are 32026 (-8.5) and 32051 (-7.2).
+was elsewhere; see [K1070](bugs/bug-1070-racks-lose-against-0.6.0.md). It varies by 2 points with any change, and the fabric estimator changed at the same time. Over 90 fresh seeds of the performance campaign the mean is +0.08; the worst are 32026 (-8.5) and 32051 (-7.2).
 
 Deleting `RejectLargeJobsEarly` cost 0.4, 0.1 and -0.2 points on the three `compute` workloads, and 0.02 on 21 worker-bound campaign seeds. Removing `EstimateSuccessShare`, or the hedge budget's win share,
 changed those seeds by under 0.05. Both stay, because they were added for noisy machines and saturated leads, which those seeds hardly have.

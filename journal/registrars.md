@@ -3,8 +3,8 @@
 ## The problem
 
 An owner with a new directory cannot know whether its host has been recovered. The first answer made `recover` tell half of the 31 nearest listed hosts, and a new directory ask more than half.
-Both counts came from the cluster file of their moment and ignored directories. So edits of the file and emptied disks undid releases ([K1003](bug-1003-superseded-history-undoes-release.md)),
-and listed hosts that never run blocked a disk replacement ([K1001](bug-1001-idle-entries-block-disk-replacement.md)).
+Both counts came from the cluster file of their moment and ignored directories. So edits of the file and emptied disks undid releases ([K1003](bugs/bug-1003-superseded-history-undoes-release.md)),
+and listed hosts that never run blocked a disk replacement ([K1001](bugs/bug-1001-idle-entries-block-disk-replacement.md)).
 
 ## What no design can do
 
@@ -38,15 +38,15 @@ One of those seeds had another cause: a deputy resigned because a registrar that
 
 ## The recovery id
 
-The registrars left two wrong answers. A recovery counted removed hosts as told ([K1003](bug-1003-superseded-history-undoes-release.md)), and one on a new directory could know only an outdated list
-([K1230](bug-1230-outdated-registrars-undo-release.md)). In both, the next empty directory meets only hosts that have no evidence. The cluster file is the only state that outlasts the disks, so the evidence goes there.
+The registrars left two wrong answers. A recovery counted removed hosts as told ([K1003](bugs/bug-1003-superseded-history-undoes-release.md)), and one on a new directory could know only an outdated list
+([K1230](bugs/bug-1230-outdated-registrars-undo-release.md)). In both, the next empty directory meets only hosts that have no evidence. The cluster file is the only state that outlasts the disks, so the evidence goes there.
 
 | Option | Verdict |
 |---|---|
 | Refuse while silent voters are a write quorum | Not built. It misses a change whose voters have since lost their disks, and has no remedy if the hosts are gone. |
 | Never let a list shrink below a majority of the hosts | Not built. A cluster that has lost hosts would need `recover` for each disk. It also misses two recoveries that tell different halves of one list, which three hosts suffice for. |
 | An id for every recovery, and no registrars | Not built. It is the simplest, and would end the 13 heartbeats. But the restore of a whole cluster would need an id for each host, and all safety would rest on a file that operators regenerate. |
-| **An id unless the recovery can prove that it tells half of the latest list** | Chosen. It replaces the margin, the rule about 13 candidates, the role of `removed_host_ids`, and the error for more than two lists ([K1231](bug-1231-unsynced-registrars-undo-release.md)). |
+| **An id unless the recovery can prove that it tells half of the latest list** | Chosen. It replaces the margin, the rule about 13 candidates, the role of `removed_host_ids`, and the error for more than two lists ([K1231](bugs/bug-1231-unsynced-registrars-undo-release.md)). |
 
 The id is one more entry of the set's superseded histories, above the range of history ids, so no frame or record grew and witnesses of 0.6.0 keep it. It is a hash of the owner's directory id and history.
 A random id in memory would change with each restart, and an operator who restarts to apply the file would never finish. Only the owner checks it. A deputy writes no fact, and one that obeyed a mistyped id would stop repairing replicas.

@@ -1,8 +1,8 @@
 # A faulty service is tested by trials
 
 **Problem.** An entry of the [outlier table](outlier-table.md) expires after at most 600 ms, and the next call then tests the replica. That fails in three ways.
-If handlers take over half of the timeout, no hedge can save that call, so each test is a miss and gives no evidence ([K1024](bug-1024-slow-replica-is-not-avoided-without-hedges.md)).
-At 5 gathers a second every call is such a test, so a hung zone cost 30% more handler runs. And each test of a failing replica needs a failover token ([K1022](bug-1022-bad-queries-block-failover.md)).
+If handlers take over half of the timeout, no hedge can save that call, so each test is a miss and gives no evidence ([K1024](bugs/bug-1024-slow-replica-is-not-avoided-without-hedges.md)).
+At 5 gathers a second every call is such a test, so a hung zone cost 30% more handler runs. And each test of a failing replica needs a failover token ([K1022](bugs/bug-1022-bad-queries-block-failover.md)).
 
 **Decision.** The verdict stays at the host, and ends by evidence instead of by time. A faulty service declines its calls, and runs one in 16 of them nevertheless. The lead moves that call too, and its cancellation tells the host the other replica's time.
 An entry of the table now only saves the round trip of a decline. [Workers and replicas](../docs/workers.md#outliers) has the rules.

@@ -32,7 +32,7 @@ Simulator, `FleetOperationTest`, no labels. A tenth of 2,000 hosts fail, and at 
 | `recover`, after two witnesses have failed too | 40, 38 of 40 | 2.1 s, 2.1 s | 5.0 s |
 | Drain, 40 s after the failure (seeds 2 and 3) | 39 and 40 of 40 ended | 20 ms | Not measured |
 
-Every host without its quorum named the missing hosts, except in a drain ([K1110](bug-1110-drain-waits-for-set-without-quorum.md)). A drain at the moment of the failure ended within 10 s on only 20 of 40 hosts (seed 1),
+Every host without its quorum named the missing hosts, except in a drain ([K1110](bugs/bug-1110-drain-waits-for-set-without-quorum.md)). A drain at the moment of the failure ended within 10 s on only 20 of 40 hosts (seed 1),
 because it waits for the deputies of the failed hosts. That misses the target.
 
 Real processes on one machine, one run each, in `tests/reproductions/fleet`:

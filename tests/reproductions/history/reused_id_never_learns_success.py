@@ -2,7 +2,7 @@
 """Promises B1, B4 and S3: a new host with the id of a lost one gets that host's flows back.
 
 A Send to receiver 2 succeeds, and that host is lost at once. The operator declares it removed, as
-docs/operations.md#replace-a-lost-host says, and after retry_period (3 s here) adds a new host with
+docs/operations.md says, and after retry_period (3 s here) adds a new host with
 its id. That host recovers the manifest, but the lead has forgotten the success, so Read fails for
 good. --control leaves the entry in the cluster file meanwhile.
 """
