@@ -246,6 +246,7 @@ typedef struct coflow_gather_result {
 } coflow_gather_result;
 
 typedef struct coflow_gather_handle coflow_gather_handle;
+typedef struct coflow_buffer coflow_buffer; /* A reference to the payload of a reply. */
 
 /* A handler may block, and may answer `request` later, from any thread. */
 typedef void (*coflow_handler)(void* context, coflow_request* request);
@@ -258,6 +259,10 @@ typedef void (*coflow_gather_update_callback)(void* context, coflow_error error,
 typedef void (*coflow_versioned_update_callback)(void* context, coflow_error error,
                                                  const coflow_gather_update* update,
                                                  const char* version);
+
+/* Says that the library no longer uses `context`. It runs once, on any thread, also if the function
+ * that got it fails. It must neither block nor call the library. */
+typedef void (*coflow_release_callback)(void* context);
 
 /* The library's version, such as "0.1.0". */
 const char* coflow_get_version(void);
@@ -296,6 +301,11 @@ coflow_error coflow_join_cluster(const coflow_join_options* options, coflow_clie
 /* Stops every service as coflow_stop_serving does. Unfinished requests then fail with
  * COFLOW_ERROR_UNAVAILABLE. Accepts NULL. */
 void coflow_close_client(coflow_client* client);
+/* Does the work of coflow_close_client, but leaves `client` allocated, so it may overlap other
+ * calls except itself. Those that wait, and later ones, fail with COFLOW_ERROR_UNAVAILABLE. Accepts
+ * NULL.
+ */
+void coflow_shut_down_client(coflow_client* client);
 
 /* Declares that the update callbacks of later gathers and watches are thread-safe. Their at_risk
  * may then overlap any other callback instead of waiting for it. The update callbacks of one gather
@@ -325,6 +335,12 @@ coflow_error coflow_serve_with_concurrency(coflow_client* client, const char* se
 coflow_error coflow_serve_shards(coflow_client* client, const char* service, coflow_handler handler,
                                  void* context, const coflow_serve_options* options,
                                  uint32_t concurrency, const coflow_served_shards* shards);
+/* The same, and `release` follows the last call of `handler`. It may be NULL. */
+coflow_error coflow_serve_with_release(coflow_client* client, const char* service,
+                                       coflow_handler handler, void* context,
+                                       coflow_release_callback release,
+                                       const coflow_serve_options* options, uint32_t concurrency,
+                                       const coflow_served_shards* shards);
 /* Changes the registration of coflow_serve_shards. It returns once other hosts know the change, and
  * the requests for what it removes are answered. `current_version` selects the registration, and
  * may be NULL if the client has only one for `service`. */
@@ -349,8 +365,15 @@ coflow_error coflow_get_metadata(const coflow_request* request, const coflow_met
 /* Answers with a copy of `data`. It frees `request` even if it fails, and the caller of the gather
  * then gets the error too. */
 coflow_error coflow_reply(coflow_request* request, const void* data, size_t size);
+/* The same without a copy. `data` must not change until `release` runs, which may be NULL. */
+coflow_error coflow_reply_borrowed(coflow_request* request, const void* data, size_t size,
+                                   coflow_release_callback release, void* context);
 /* Answers with `error` and frees `request`. `message` may be NULL. */
 coflow_error coflow_fail_request(coflow_request* request, coflow_error error, const char* message);
+/* Keeps `request` and all that it points to valid, even after its answer, until a matching call of
+ * coflow_release_request. It must still be answered exactly once. Both accept NULL. */
+void coflow_retain_request(coflow_request* request);
+void coflow_release_request(coflow_request* request);
 /* Returns nonzero once an answer is useless, because the gather has ended. */
 int coflow_is_request_cancelled(const coflow_request* request);
 /* Calls `callback` once if `request` is cancelled before it is answered, and at once if it is
@@ -397,6 +420,11 @@ coflow_error coflow_start_gather_shards(coflow_client* client, const coflow_gath
                                         coflow_shard_result_callback on_result,
                                         coflow_versioned_update_callback on_update, void* context,
                                         coflow_gather_handle** handle);
+/* Keeps `result->payload` valid until coflow_free_buffer, even after the client is closed. `result`
+ * must be the argument of a running coflow_shard_result_callback. */
+coflow_error coflow_retain_payload(const coflow_shard_result* result, coflow_buffer** buffer);
+/* Accepts NULL. */
+void coflow_free_buffer(coflow_buffer* buffer);
 /* Ends the gather, unless it has ended or its client is closed. */
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle);
 /* The gather keeps running. Accepts NULL. */

@@ -24,17 +24,19 @@ using RequiredArguments = std::initializer_list<RequiredArgument>;
 // Stores `message` for coflow_get_error_message, sets errno to its id, and returns `code`.
 coflow_error ReportError(ErrorCode code, std::string_view message);
 
+inline Result<> ValidateArguments(RequiredArguments arguments) {
+  for (const RequiredArgument& argument : arguments) {
+    if (argument.is_required && argument.pointer == nullptr)
+      return MakeError(ErrorCode::kInvalidArgument, "{} must not be NULL", argument.name);
+  }
+  return {};
+}
+
 // Checks `arguments` for NULL, runs `body`, and converts its error or exception to a code.
 template <typename Body>
 coflow_error RunCall(RequiredArguments arguments, Body body) {
   try {
-    for (const RequiredArgument& argument : arguments) {
-      if (argument.is_required && argument.pointer == nullptr) {
-        return ReportError(ErrorCode::kInvalidArgument,
-                           fmt::format("{} must not be NULL", argument.name));
-      }
-    }
-    const Result<> result = body();
+    const Result<> result = ValidateArguments(arguments).and_then(body);
     return result ? COFLOW_OK : ReportError(result.error().code, result.error().message);
   } catch (const std::bad_alloc&) {
     return ReportError(ErrorCode::kResourceExhausted, "out of memory");

@@ -4,6 +4,7 @@
 
 #include "base/spec.h"
 #include "capi/call.h"
+#include "client/client_impl.h"
 #include "client/event_loop.h"
 
 struct coflow_send {  // NOLINT(readability-identifier-naming)
@@ -196,6 +197,12 @@ coflow_error coflow_join_cluster(const coflow_join_options* options, coflow_clie
 }
 
 void coflow_close_client(coflow_client* client) { delete client; }
+
+void coflow_shut_down_client(coflow_client* client) {
+  if (client == nullptr) return;
+  Client::Impl& impl = Client::Impl::Get(*client->client);
+  if (!impl.connection->GetDispatcher().IsInherited()) impl.Close();
+}
 
 coflow_error coflow_allow_concurrent_notices(coflow_client* client) {
   return RunCall({{"client", client}}, [&] {

@@ -1,6 +1,7 @@
 // The C API of gathers and services.
 #include <absl/cleanup/cleanup.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "capi/call.h"
@@ -14,6 +15,10 @@ struct coflow_gather_handle {  // NOLINT(readability-identifier-naming)
   };
 
   std::shared_ptr<State> state = std::make_shared<State>();
+};
+
+struct coflow_buffer {  // NOLINT(readability-identifier-naming)
+  coflow::Buffer payload;
 };
 
 namespace coflow {
@@ -50,6 +55,12 @@ struct OwnedRequest : coflow_request {
   Request source;
   std::vector<coflow_metadata_pair> metadata;
   std::shared_ptr<CancelGuard> guard = std::make_shared<CancelGuard>();
+  std::atomic<size_t> reference_count = 1;
+};
+
+// The argument of a coflow_shard_result_callback.
+struct StreamedResult : coflow_shard_result {
+  const Reply& source;
 };
 
 struct OwnedGatherResult : coflow_gather_result {
@@ -58,12 +69,19 @@ struct OwnedGatherResult : coflow_gather_result {
   std::vector<coflow_shard_result> reply_views;
 };
 
-// Frees the C form of a request, and returns the C++ form, which still holds the payload.
+// Releases the C form of a request, and returns the C++ form, which still holds the payload.
 Request FreeRequest(coflow_request* request) {
-  const std::unique_ptr<OwnedRequest> owned(static_cast<OwnedRequest*>(request));
+  const absl::Cleanup releaser = [request] { coflow_release_request(request); };
+  const auto* owned = static_cast<OwnedRequest*>(request);
   const std::lock_guard lock(owned->guard->mutex);
   owned->guard->is_request_freed = true;
-  return std::move(owned->source);
+  return owned->source;
+}
+
+// The last copy of the result calls `release`, unless that is null.
+std::shared_ptr<void> OwnContext(void* context, coflow_release_callback release) {
+  if (release == nullptr) return {std::shared_ptr<void>(), context};
+  return {context, release};
 }
 
 template <typename T>
@@ -203,7 +221,7 @@ void StartGather(Client& client, const GatherOptions& options,
                  coflow_shard_result_callback on_result, void* context, UpdateCallback on_update,
                  coflow_gather_handle** handle) {
   const auto report_result = [=](const Reply& reply) {
-    const coflow_shard_result view = ViewReply(reply);
+    const StreamedResult view{ViewReply(reply), reply};
     on_result(context, &view);
   };
   const auto report_update = [=](const Result<GatherUpdate>& update) {
@@ -257,16 +275,31 @@ coflow_error coflow_serve_with_concurrency(coflow_client* client, const char* se
 coflow_error coflow_serve_shards(coflow_client* client, const char* service, coflow_handler handler,
                                  void* context, const coflow_serve_options* options,
                                  uint32_t concurrency, const coflow_served_shards* shards) {
+  return coflow_serve_with_release(client, service, handler, context, nullptr, options, concurrency,
+                                   shards);
+}
+
+coflow_error coflow_serve_with_release(coflow_client* client, const char* service,
+                                       coflow_handler handler, void* context,
+                                       coflow_release_callback release,
+                                       const coflow_serve_options* options, uint32_t concurrency,
+                                       const coflow_served_shards* shards) {
   const coflow_serve_options source = options != nullptr ? *options : coflow_serve_options{};
-  const auto serve = [&]() -> Result<> {
+  return RunCall({}, [&]() -> Result<> {
+    auto owner = coflow::OwnContext(context, release);
+    auto valid = coflow::ValidateArguments({{"client", client},
+                                            {"service", service},
+                                            {"handler", reinterpret_cast<const void*>(handler)},
+                                            {"shards", shards}});
+    if (!valid) return valid;
     const auto uids = coflow::ViewArray("allowed_uids", source.allowed_uids,
                                         source.allowed_uid_count, coflow::kMaxAllowedUidCount);
     const auto served = coflow::ConvertServedShards(*shards);
     if (!uids || !served) return tl::unexpected(uids ? served.error() : uids.error());
     return client->client->Serve(
         service,
-        [=](coflow::Request request) {
-          handler(context, new coflow::OwnedRequest(std::move(request)));
+        [handler, owner = std::move(owner)](coflow::Request request) {
+          handler(owner.get(), new coflow::OwnedRequest(std::move(request)));
         },
         {.allowed_uids = {uids->begin(), uids->end()},
          .allow_all_users = source.allow_all_users != 0,
@@ -275,12 +308,7 @@ coflow_error coflow_serve_shards(coflow_client* client, const char* service, cof
          .shard_ids = served->shard_ids.value_or(std::vector<uint64_t>()),
          .version = served->version.value_or(""),
          .weight = served->weight.value_or(coflow::kDefaultVersionWeight)});
-  };
-  return RunCall({{"client", client},
-                  {"service", service},
-                  {"handler", reinterpret_cast<const void*>(handler)},
-                  {"shards", shards}},
-                 serve);
+  });
 }
 
 coflow_error coflow_update_service(coflow_client* client, const char* service,
@@ -350,6 +378,21 @@ coflow_error coflow_reply(coflow_request* request, const void* data, size_t size
   });
 }
 
+coflow_error coflow_reply_borrowed(coflow_request* request, const void* data, size_t size,
+                                   coflow_release_callback release, void* context) {
+  return RunCall({}, [&] {
+    const auto source = coflow::ValidateArguments({{"request", request}}).map([&] {
+      return coflow::FreeRequest(request);
+    });
+    auto owner = coflow::OwnContext(context, release);
+    if (!source) return Result<>(tl::unexpected(source.error()));
+    return coflow::ViewArray("data", static_cast<const std::byte*>(data), size,
+                             coflow::kMaxReplyBytes)
+        .map([&](auto bytes) { source->Reply(coflow::Buffer::Borrow(bytes, std::move(owner))); })
+        .or_else([&](const coflow::Error& error) { source->Fail(error); });
+  });
+}
+
 coflow_error coflow_fail_request(coflow_request* request, coflow_error error, const char* message) {
   return RunCall({{"request", request}}, [&] {
     const bool is_known = error > COFLOW_OK && error <= COFLOW_ERROR_INTERNAL;
@@ -358,6 +401,15 @@ coflow_error coflow_fail_request(coflow_request* request, coflow_error error, co
          message != nullptr ? message : ""});
     return Result<>();
   });
+}
+
+void coflow_retain_request(coflow_request* request) {
+  if (request != nullptr) ++static_cast<coflow::OwnedRequest*>(request)->reference_count;
+}
+
+void coflow_release_request(coflow_request* request) {
+  auto* owned = static_cast<coflow::OwnedRequest*>(request);
+  if (owned != nullptr && --owned->reference_count == 0) delete owned;
 }
 
 int coflow_is_request_cancelled(const coflow_request* request) {
@@ -371,8 +423,9 @@ coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback
                  [&] {
                    // A copy, because the callback may free `request` before AddCancelCallback
                    // returns.
-                   const coflow::OwnedRequest owned = *static_cast<coflow::OwnedRequest*>(request);
-                   owned.source.AddCancelCallback([=, guard = owned.guard] {
+                   const auto* owned = static_cast<coflow::OwnedRequest*>(request);
+                   const coflow::Request source = owned->source;
+                   source.AddCancelCallback([=, guard = owned->guard] {
                      const std::lock_guard lock(guard->mutex);
                      if (!guard->is_request_freed) callback(context);
                    });
@@ -465,6 +518,15 @@ coflow_error coflow_start_gather_shards(coflow_client* client, const coflow_gath
                        });
                  });
 }
+
+coflow_error coflow_retain_payload(const coflow_shard_result* result, coflow_buffer** buffer) {
+  return RunCall({{"result", result}, {"buffer", buffer}}, [&] {
+    *buffer = new coflow_buffer{static_cast<const coflow::StreamedResult*>(result)->source.payload};
+    return Result<>();
+  });
+}
+
+void coflow_free_buffer(coflow_buffer* buffer) { delete buffer; }
 
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle) {
   return RunCall({{"handle", handle}}, [&] {

@@ -1,4 +1,4 @@
-foreach(program capi_test capi_gather_test capi_callback_test)
+foreach(program capi_test capi_gather_test capi_callback_test capi_lifetime_test)
   add_executable(${program} ${program}.c)
   # Linked as C++, so that a sanitizer's C++ runtime is linked for libcoflow.
   set_target_properties(${program} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF LINKER_LANGUAGE CXX
@@ -9,6 +9,7 @@ endforeach()
 
 coflow_add_cluster_test(CApi.GathersOnLocalCluster 3 $<TARGET_FILE:capi_gather_test>)
 coflow_add_cluster_test(CApi.CallbacksMayPrecedeTheReturn 2 $<TARGET_FILE:capi_callback_test>)
+coflow_add_cluster_test(CApi.ReleasesContextsOnce 2 $<TARGET_FILE:capi_lifetime_test>)
 coflow_add_cluster_test(CApi.RunsOnLocalCluster 2 $<TARGET_FILE:capi_test>)
 add_test(NAME SharedLibrary.ExportsOnlyThePublicApi
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_exports.sh $<TARGET_FILE:coflow_shared>
