@@ -87,7 +87,7 @@ Its own two changes, in the first table, have had no second review.
 
 | Weakened | What was lost | Now |
 |---|---|---|
-| `failure-domains`, loosened after 4 of 1,000 seeds had failed | It excused `outcome_unknown` for every coflow of a lost lead after any crash. [The documented limit](../docs/api.md#lost-hosts) needs a receiver without the outcome, and a restarted witness | The lead must have had a running coflow or an unrecorded outcome, and one of its witnesses must have crashed. Those four seeds and 600 from 720000 pass. The rule still covers all coflows of such a lead |
+| `failure-domains`, loosened after 4 of 1,000 seeds had failed | It excused `outcome_unknown` for every coflow of a lost lead after any crash. [The documented limit](../docs/stored-coflows.md#lost-hosts) needs a receiver without the outcome, and a restarted witness | The lead must have had a running coflow or an unrecorded outcome, and one of its witnesses must have crashed. Those four seeds and 600 from 720000 pass. The rule still covers all coflows of such a lead |
 | `FailureDomainCampaignTest` | It ran seed 700073 through `RunScenario`, which is not the mix `failure-domains` | It calls `RunSeed`. The seed passes in `coflow sim` |
 | The partitioned cases of `SupersededHistoryTest.RemovedVoters*` and `superseded_history_undoes_release` | They end before their assertion. With the old steps, real daemons **deliver a released flow** | [K1003](bugs/bug-1003-superseded-history-undoes-release.md) is open again, with a script that is expected to fail |
 

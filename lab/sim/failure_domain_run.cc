@@ -121,7 +121,8 @@ class FailureDomainRun final : private AuditedRun {
                           : std::optional(DrawRestoreKind(sampler_, /*may_keep_id=*/false)));
       cluster_.RunFor(Scale(max_interval, sampler_.DrawUniform()));
     }
-    // See docs/api.md#lost-hosts: the answer of a witness that has restarted does not count.
+    // See docs/stored-coflows.md#lost-hosts: the answer of a witness that has restarted does not
+    // count.
     std::set<HostId> uncertain_leads;
     if (DrawChance(0.3)) {
       const auto crashed_hosts = DrawChance(0.5) ? survivors : std::vector{DrawHost(survivors)};

@@ -25,7 +25,7 @@ class SendCommand final : public Command {
     app.footer(
         "Waits until the whole coflow is complete, so start its other flows concurrently. Success\n"
         "means that the receiver has verified and synced these bytes. FILE must not change until\n"
-        "the receiver has released the flow. Repeating the command is harmless.");
+        "the command returns. Repeating the command is harmless.");
   }
 
   Result<ExitCode> Run(const Output& output) override {

@@ -1,4 +1,4 @@
-// The protocol's part of the field failures. docs/guarantees.md lists the tests of each one.
+// The protocol's part of the field failures. The README here lists the tests of each one.
 #include "core/scenario.h"
 
 namespace coflow {

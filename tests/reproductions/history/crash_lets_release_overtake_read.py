@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promises B4, S17 and A21: a Release waits for its client's earlier Reads, also across a crash.
 
-The job issues Read and then Release without a wait between them, as docs/api.md#retention allows.
+The job issues Read and then Release without a wait between them, as docs/stored-coflows.md#retention allows.
 The daemon is killed while it writes the 200 MB reply, and restarts at once with its disk intact.
 It has applied the Release as soon as it queued that reply, so the repeated Read finds no flow.
 --control omits the Release. --omit-crash omits the crash instead.

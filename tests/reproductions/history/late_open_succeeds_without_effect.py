@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""docs/api.md#opening: after a successful `Open`, the coflow is open or has ended.
+"""docs/stored-coflows.md#opening: after a successful `Open`, the coflow is open or has ended.
 
 A sender starts a bulk `finish_late` coflow before its `Open`. The deadline passes, the lead's daemon restarts,
 and the job then calls `Open`, which must either open the coflow or fail with `outcome_unknown`. With --control,

@@ -2,7 +2,7 @@
 """Promises B4, S5 and A26: a Read of a damaged flow uses the second copy, and a Release waits for it.
 
 One byte of the receiver's blob is flipped. The job issues Read and then Release without a wait
-between them, as docs/api.md#retention allows. The daemon frees the intact second copy before the
+between them, as docs/stored-coflows.md#retention allows. The daemon frees the intact second copy before the
 library has verified the blob and repeated the Read. --control waits for the Read before the Release.
 """
 

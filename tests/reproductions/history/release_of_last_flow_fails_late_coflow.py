@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Promise S20, docs/api.md#retention: a release of single flows lets a finish_late coflow go on.
+"""Promise S20, docs/stored-coflows.md#retention: a release of single flows lets a finish_late coflow go on.
 
 Receiver 2 has both of its flows, and receiver 3 lacks one, when the lead crashes. While the lead is
 down, the job reads the flows of host 2 with allow_unknown_status, and releases them one at a time.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Promise S20 and docs/api.md#retention: a release of single flows lets a `finish_late` coflow go on.
+"""Promise S20 and docs/stored-coflows.md#retention: a release of single flows lets a `finish_late` coflow go on.
 
 One of two receivers is cut off from the lead before its flow arrives. Its job reads that flow with
 `allow_unknown_status` and releases it by id, as `coflow recv --partial` does. The partition then heals. The

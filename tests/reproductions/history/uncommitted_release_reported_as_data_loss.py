@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promises O4, O22 and S6: the loss of one host causes no `data_loss`, and no alert for lost flows.
 
-A job reads a flow and releases it without waiting, as the example of docs/api.md does. Its host is lost 50 ms
+A job reads a flow and releases it without waiting, as the example of docs/stored-coflows.md does. Its host is lost 50 ms
 later, and returns with an empty disk. The flow must then be either readable or released. With --control, the
 host is lost 3 s after the release.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Promise A12: a watcher gets `at_risk` with `unreachable_host` once for each outage (docs/api.md#lost-hosts).
+"""Promise A12: a watcher gets `at_risk` with `unreachable_host` once for each outage (docs/stored-coflows.md#lost-hosts).
 
 The only receiver of a bulk coflow is killed once, and a job on a third host watches. With --control, the job
 watches on the lead.

@@ -3,7 +3,7 @@
 
 Five hosts with default settings and no fault. Host 0 leads coflows with a timeout of 18 ms and two
 flows to host 1. The second flow is sent shortly before the deadline, so it can arrive in time while
-its second copy does not. docs/api.md lets a Read of all flows fail with `missed` only at a receiver
+its second copy does not. docs/stored-coflows.md lets a Read of all flows fail with `missed` only at a receiver
 that was down or never got its list.
 
 With --control, the second flow is never sent.

@@ -286,7 +286,7 @@ def encode_frame(frame_type, body):
 
 
 class RawClient:
-    """A connection that speaks the socket protocol of docs/api.md without the library."""
+    """A connection that speaks the socket protocol of docs/architecture.md without the library."""
 
     def __init__(self, socket_path):
         self.socket = socket.socket(socket.AF_UNIX)
