@@ -21,6 +21,9 @@ CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) $(CTEST_FLAGS) --
 ALL_OPTIONS := -DCOFLOW_BUILD_TESTS=ON -DCOFLOW_BUILD_PYTHON=ON -DCOFLOW_BUILD_GRPC=ON \
   -DPython_EXECUTABLE=$(PYTHON)
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
+# The Go programs link with the library in build, and have no dependency to download.
+GO_ENVIRONMENT := GOPROXY=off GOFLAGS=-buildvcs=false CGO_CFLAGS='-O2 -g -I$(CURDIR)/include' \
+  CGO_LDFLAGS='-L$(CURDIR)/build/lib -Wl,-rpath,$(CURDIR)/build/lib'
 
 # $(call configure,DIRECTORY,OPTIONS). A directory that is already configured keeps its generator.
 configure = CMAKE_GENERATOR=Ninja cmake -S . -B $(1) --log-level=WARNING \
@@ -34,7 +37,7 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
   build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean \
-  build-releases test-known-issues install-dask
+  build-releases test-known-issues install-dask test-go lint-go
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -57,6 +60,16 @@ test: build-tests
 test-dask: build-tests $(DASK_PYTHON)
 	PYTHONPATH=$(CURDIR)/build/python COFLOW_BUILD_DIRECTORY=$(CURDIR)/build \
 	  $(DASK_PYTHON) -B -m pytest -q --numprocesses $(HALF_JOBS) --dist worksteal tests/python/test_dask*.py
+
+# cgocheck=2 checks every write of a pointer against the rules of cgo.
+test-go: build-tests
+	@$(INSTALL_PACKAGES) go
+	cd go && $(GO_ENVIRONMENT) GODEBUG=cgocheck=2 go test -race -count 1 ./...
+
+lint-go: build-tests
+	@$(INSTALL_PACKAGES) go
+	! gofmt -d $(shell $(call list_files,'*.go')) | grep .
+	cd go && export $(GO_ENVIRONMENT) && go vet ./... && go-staticcheck ./...
 
 # For the scripts that test upgrades. Without the Git history, those report that they cannot run.
 build-releases:
@@ -126,7 +139,7 @@ deb:
 	JOBS=$(JOBS) packaging/build-deb.sh
 
 check-install: deb
-	@$(INSTALL_PACKAGES) grpc-test
+	@$(INSTALL_PACKAGES) grpc-test go
 	JOBS=$(JOBS) PYTHON=$(PYTHON) packaging/check-install.sh
 
 check-alerts: build-promtool/usr/bin/promtool build-tests

@@ -17,6 +17,10 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_INCLUDEDIR
 configure_file(coflow.pc.in coflow.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/coflow.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
+# A Go module is installed as source.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/go DESTINATION ${CMAKE_INSTALL_DATADIR}/coflow
+  PATTERN *_test.go EXCLUDE PATTERN internal EXCLUDE)
+
 if(COFLOW_BUILD_GRPC)
   install(TARGETS coflow-grpc)
   install(FILES ${PROJECT_SOURCE_DIR}/src/grpc_bridge/coflow_gather.proto

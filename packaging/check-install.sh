@@ -112,6 +112,20 @@ read -ra flags < <(pkg-config --cflags --libs coflow)
 cc -std=c99 capi_test.c "${flags[@]}" -o capi_test
 ./capi_test "${sockets[0]}" "${sockets[1]}"
 
+echo "--- Go, as a user other than root"
+mkdir go-consumer
+cp "$source_directory"/packaging/consumer/gather.go go-consumer/
+coflow key generate go-consumer/cluster.key >/dev/null
+as_user=(env --chdir go-consumer "HOME=$PWD/go-consumer" GOPROXY=off)
+if ((EUID == 0)); then
+  chmod o+x .
+  chown -R nobody go-consumer
+  as_user=(runuser -u nobody -- "${as_user[@]}")
+fi
+"${as_user[@]}" go mod init consumer
+"${as_user[@]}" go mod edit -require coflow@v0.0.0 -replace coflow=/usr/share/coflow/go
+"${as_user[@]}" go run . cluster.key | grep -x 'QUERY QUERY'
+
 # Usage: check_python INTERPRETER EXPECTED_PREFIX
 check_python() {
   "$1" -c 'import coflow; print(coflow.__file__)' | grep "^$2"

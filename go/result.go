@@ -1,0 +1,104 @@
+package coflow
+
+// #include "native.h"
+import "C"
+
+import "time"
+
+// Status moves from pending to admitted or demoted, and then to complete or missed. The middle step
+// can be skipped.
+type Status int32
+
+// The statuses of a gather.
+const (
+	StatusPending  Status = C.COFLOW_STATUS_PENDING
+	StatusAdmitted Status = C.COFLOW_STATUS_ADMITTED
+	StatusDemoted  Status = C.COFLOW_STATUS_DEMOTED
+	StatusComplete Status = C.COFLOW_STATUS_COMPLETE
+	StatusMissed   Status = C.COFLOW_STATUS_MISSED
+)
+
+var statusNames = map[Status]string{
+	StatusPending:  "pending",
+	StatusAdmitted: "admitted",
+	StatusDemoted:  "demoted",
+	StatusComplete: "complete",
+	StatusMissed:   "missed",
+}
+
+func (s Status) String() string { return formatEnumerator(statusNames, s) }
+
+// MissReason says why a gather ended without a reply from every shard.
+type MissReason int32
+
+// The reasons of a miss.
+const (
+	MissNone          MissReason = C.COFLOW_MISS_NONE
+	MissDeadline      MissReason = C.COFLOW_MISS_DEADLINE
+	MissCancelled     MissReason = C.COFLOW_MISS_CANCELLED
+	MissRefused       MissReason = C.COFLOW_MISS_REFUSED        // A host that it needs is overloaded.
+	MissEnoughReplies MissReason = C.COFLOW_MISS_ENOUGH_REPLIES // It reached MinReplyCount.
+	MissShardFailed   MissReason = C.COFLOW_MISS_SHARD_FAILED   // Some result is an error.
+	MissNodeLost      MissReason = C.COFLOW_MISS_NODE_LOST      // The client lost its daemon.
+)
+
+var missReasonNames = map[MissReason]string{
+	MissNone:          "none",
+	MissDeadline:      "deadline",
+	MissCancelled:     "cancelled",
+	MissRefused:       "refused",
+	MissEnoughReplies: "enough replies",
+	MissShardFailed:   "shard failed",
+	MissNodeLost:      "node lost",
+}
+
+func (r MissReason) String() string { return formatEnumerator(missReasonNames, r) }
+
+// Reply is the result of one shard: its verified reply, or the error of the last replica tried.
+type Reply struct {
+	ShardIndex int    // The index in GatherOptions.ShardIDs or GatherOptions.Shards.
+	Host       HostID // The replica that answered.
+	Payload    []byte // The caller owns it. It is nil if Err is not.
+	Err        error  // An *Error.
+}
+
+// Update is a change of a running gather.
+type Update struct {
+	Status     Status
+	AtRisk     bool // The deadline is near, and replies are still absent.
+	ReplyCount int  // The replies that have arrived, not counting errors.
+	Deadline   time.Time
+}
+
+// Result is the outcome of a gather.
+type Result struct {
+	Status     Status // Complete or missed, unless the gather was refused or the client closed.
+	MissReason MissReason
+	// Replies has the shards' results in the order of arrival, unless GatherOptions.OnReply got them.
+	Replies    []Reply
+	ReplyCount int // Not counting errors.
+	// AbsentShards has the indexes of the shards that failed or have no result, in ascending order.
+	AbsentShards []int
+	// Version is that of all replies. A later phase of the query passes it in GatherOptions.Version.
+	Version string
+}
+
+func convertUpdate(update *C.coflow_gather_update) Update {
+	return Update{
+		Status:     Status(update.status),
+		AtRisk:     update.at_risk != 0,
+		ReplyCount: int(update.reply_count),
+		Deadline:   convertTime(update.deadline_ns),
+	}
+}
+
+func convertReply(source *C.coflow_go_result) Reply {
+	result := &source.result
+	reply := Reply{ShardIndex: int(result.shard_index), Host: HostID(result.host)}
+	if result.error != C.COFLOW_OK {
+		reply.Err = &Error{Code(result.error), C.GoString(result.error_message)}
+	} else {
+		reply.Payload = C.GoBytes(result.payload.data, C.int(result.payload.size))
+	}
+	return reply
+}
