@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/disk_contents.h"
 #include "sim/domain_layout.h"
 #include "sim/durability_run.h"
 #include "sim/failure_domain_run.h"
@@ -23,6 +24,20 @@
 
 namespace coflow {
 namespace {
+
+// The other groups are permanent. A log has at most one of each kind for each host or incarnation.
+bool IsCoflowGroup(Group group) {
+  switch (static_cast<GroupKind>(group.kind)) {
+    case GroupKind::kReplica:
+    case GroupKind::kClock:
+    case GroupKind::kScrubPosition:
+    case GroupKind::kIncarnation:
+    case GroupKind::kContinuity:
+      return false;
+    default:
+      return true;
+  }
+}
 
 using namespace std::chrono_literals;
 
@@ -304,7 +319,7 @@ class SeedRun final : private EventSink {
   // Once the jobs have released everything and every retention period has passed, no host may hold
   // anything.
   void CheckTablesDrain(Violations& violations) {
-    constexpr uint64_t kMaxPermanentLogBytes = 8 << 10;
+    constexpr uint64_t kMaxLogBytesPerGroup = 256;
     const NodeOptions& node = scenario_.cluster.node;
     cluster_.RunFor(Time(scenario_.scripted_coflows.back().start) - cluster_.GetTime());
     if (HasManyDiskFaults() || recovery_operator_.HasIntervened()) ReleaseRestoredCoflows();
@@ -324,6 +339,9 @@ class SeedRun final : private EventSink {
       const std::set<HostId>& recovered_hosts = recovery_operator_.GetRecoveredHosts();
       const uint64_t own_marker_count = recovered_hosts.count(id);
       const uint64_t other_marker_count = recovered_hosts.size() - own_marker_count;
+      const std::set<Group> groups =
+          ReadDiskContents(id, host.GetFileSystem().TakeSnapshot()).groups;
+      const uint64_t coflow_group_count = std::ranges::count_if(groups, IsCoflowGroup);
       const std::map<std::string_view, uint64_t> gauges{
           {"lead_coflows", metrics.lead_coflows},
           {"inbound_coflows", metrics.inbound_coflows},
@@ -342,9 +360,10 @@ class SeedRun final : private EventSink {
            metrics.witness_facts - std::min(metrics.witness_facts, other_marker_count)},
           {"catching_up", metrics.catching_up},
           {"lagging_witnesses", metrics.lagging_witnesses},
-          // Only the records that describe the replicas of facts are permanent.
+          {"coflow_log_groups",
+           coflow_group_count - std::min<uint64_t>(coflow_group_count, recovered_hosts.size())},
           {"live_log_bytes",
-           store.live_log_bytes > kMaxPermanentLogBytes ? store.live_log_bytes : 0},
+           store.live_log_bytes > groups.size() * kMaxLogBytesPerGroup ? store.live_log_bytes : 0},
           {"blob_disk_bytes", store.blob_disk_bytes}};
       std::string text;
       for (const auto& [name, value] : gauges) {

@@ -28,6 +28,7 @@ DiskContents ReadDiskContents(HostId host, const MemoryFileSystem::Snapshot& dis
     if (fact && fact->is_sealed && !fact->is_released) contents.sealed_keys.insert(record.id.key);
   };
   store->Replay([&](Group group, Bytes bytes, const PayloadRef& payload) {
+    contents.groups.insert(group);
     Decoder decoder(bytes);
     DecodeTagged<Record>(decoder, [&]<typename Type>(const Type& record) {
       if constexpr (std::is_same_v<Type, FactRecord>) {
