@@ -23,7 +23,6 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 
 - **The full campaign last ran at commit 6947e8a0,** before the placement by racks, the fixes of its own failures and the new data path; see [the counts](../docs/promise-checks.md#results).
   The simulator excuses `data_loss` under a wrong `removed_host_ids` if no listed host has a copy.
-- Seed 903974 of `membership` exceeds the limit for permanent log records by 41 bytes. It has 41 hosts, and each set that a host has ever stored keeps a record, but that cause is unproven.
 - `check_history.py` does not know the fault model's exception, which a restore by `rsync` can [rarely meet](directory-id.md#what-remains). It also reports `G6 handler ran twice` if a paused shard
   reads the requests of two incarnations of a lead after the pause, as in seed 31417 of `upgrade` on three hosts.
 - `OverloadTest.RetransmissionsDoNotAddToTheOverload` is close to its floor of 5 of 231 coflows. With 14 CPU times from 119.5 to 121 µs, its `crossed` run completed 4 to 26 before the `recovery_id` and 2 to 23 after, 11 on average both times.

@@ -12,7 +12,7 @@ namespace coflow {
 struct DiskContents {
   std::set<CopyId> flows;  // Received flows and second copies.
   std::set<CoflowKey> fact_keys;
-  std::set<Group> groups;  // Those with a record that has not been dropped.
+  std::set<Group> groups;           // Those with a record that has not been dropped.
   std::set<CoflowKey> sealed_keys;  // The host's own manifests that are sealed and not released.
   std::set<std::pair<HostId, HistoryId>> histories;  // Of the witness sets, with their owners.
 };

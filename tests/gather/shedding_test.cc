@@ -293,7 +293,7 @@ TEST_F(SheddingTest, ThresholdsEndAfterAnOverloadOfNoisyHosts) {
   EXPECT_GT(loads[2]->shed_count, 0.5 * loads[2]->offered_count);
   for (HostId host = 0; host < 96; host += 8) service_times[host] = 1us;
   Run(5s, 3s);
-  for (const Load* load : loads) EXPECT_LT(load->shed_count, 0.02 * load->offered_count);
+  for (const Load* load : loads) EXPECT_EQ(load->shed_count, 0);
 }
 
 TEST_F(SheddingTest, OverloadedLeadOfANoisyFleetShedsOnlyItsOwnGathers) {
@@ -302,7 +302,7 @@ TEST_F(SheddingTest, OverloadedLeadOfANoisyFleetShedsOnlyItsOwnGathers) {
   const Load& hot = AddLoad(
       {.rate = 1000, .shards = loads[0]->shards, .random_shard_count = 3, .callback_time = 10ms});
   Run(0s, 6s);
-  EXPECT_GT(hot.shed_count, 0.25 * hot.offered_count);
+  EXPECT_GT(hot.shed_count, 0.5 * hot.offered_count);
   for (const Load* load : loads) EXPECT_EQ(load->shed_count, 0);
 }
 

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """K20: shedding refuses gathers that would be on time.
 
-The simulator runs two seeds of the performance campaign with and without shedding. In 9359, gathers
+The simulator runs three seeds of the performance campaign with and without shedding. In 9359, gathers
 come in bursts, at 53% of the capacity of CPUs that lose up to 47% of their time. In 9369, 83% are on
-time without shedding. The control runs a seed without a bottleneck.
+time without shedding, and in 21015, 41%. The control runs a seed without a bottleneck.
 """
 
 import json
@@ -29,7 +29,7 @@ def check_seed(arguments, seed):
 
 
 def check_promise(arguments):
-    seeds = [9362] if arguments.control else [9359, 9369]
+    seeds = [9362] if arguments.control else [9359, 9369, 21015]
     failures, descriptions = zip(*(check_seed(arguments, seed) for seed in seeds))
     return any(failures), ". ".join(descriptions)
 
