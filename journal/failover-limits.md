@@ -3,7 +3,7 @@
 **Problem.** In 0.6.0 one request killed five replicas in 55 ms, and two tiers made nine leaf calls for one while the leaves failed.
 
 **Decision.** A shard counts the replicas that its request may have crashed or stalled, and stops at two. Failovers after handlers' errors have a budget.
-[Workers and replicas](../docs/workers.md#replicas) has the rules. An embedded node dies with its handler, which looks like a host that was dead before. So a second replica acknowledges at once, and counts only if it has.
+[The gather layer's README](../src/core/gather/README.md) has the rules. An embedded node dies with its handler, which looks like a host that was dead before. So a second replica acknowledges at once, and counts only if it has.
 
 The scripts are in `tests/reproductions/gather`, and the figures are from real daemons.
 

@@ -2,7 +2,7 @@
 
 **Problem.** A lead calls a given host every few seconds, so what it learned in 0.6.0 was always stale. A service that deadlocked on one replica of three lost nearly every gather.
 
-**Decision.** Hosts judge themselves where they can, leads report the rest, and the changes of one table spread by gossip. [Workers and replicas](../docs/workers.md#outliers) has the rules.
+**Decision.** Hosts judge themselves where they can, leads report the rest, and the changes of one table spread by gossip. [The gather layer's README](../src/core/gather/README.md#outliers) has the rules.
 
 ## Options
 

@@ -5,7 +5,7 @@ If handlers take over half of the timeout, no hedge can save that call, so each 
 At 5 gathers a second every call is such a test, so a hung zone cost 30% more handler runs. And each test of a failing replica needs a failover token ([K1022](bugs/bug-1022-bad-queries-block-failover.md)).
 
 **Decision.** The verdict stays at the host, and ends by evidence instead of by time. A faulty service declines its calls, and runs one in 16 of them nevertheless. The lead moves that call too, and its cancellation tells the host the other replica's time.
-An entry of the table now only saves the round trip of a decline. [Workers and replicas](../docs/workers.md#outliers) has the rules.
+An entry of the table now only saves the round trip of a decline. [The gather layer's README](../src/core/gather/README.md#outliers) has the rules.
 
 | Option, not built | Why not |
 |---|---|

@@ -33,6 +33,14 @@ can connect, and the gathers run as that user. One process can have both roles.
 	How many calls the server runs at once. Further calls wait in the node,
 	which orders them by their deadlines.
 
+*--shard-ids* _ids_, *--service-version* _version_, *--weight* _weight_
+	The server's shards, such as 0-3,7, their version, and the weight by which
+	gathers choose that version.
+
+*--updates* _path_
+	Apply each line of this file or named pipe, such as
+	"shard\_ids=4-7 version=v2 weight=5".
+
 *--no-cancel*
 	Never cancel a call, and give each a deadline of 60 s. Use it if the server's
 	handlers ignore cancellation, so that the node knows which workers are busy.

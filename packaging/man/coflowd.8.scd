@@ -42,6 +42,9 @@ remedy: *coflow init* or *coflow recover*. See _operations.md_ in the manual.
 	With *--join*: the address to bind, the one to publish, and that of the
 	metrics.
 
+*--drain-timeout-ms* _milliseconds_
+	How long a stop waits for running calls and gathers. The default is 10000.
+
 *--log-level* *info*|*warning*|*error*
 	The least severe level that is logged.
 
@@ -53,8 +56,8 @@ remedy: *coflow init* or *coflow recover*. See _operations.md_ in the manual.
 
 # SIGNALS
 
-*SIGHUP* reloads hosts, addresses and keys. *SIGTERM* and *SIGINT* sync the log
-and exit.
+*SIGHUP* reloads hosts, addresses and keys. *SIGTERM* and *SIGINT* finish the
+running calls and gathers, sync the log and exit.
 
 # EXIT STATUS
 
