@@ -227,6 +227,19 @@ typedef struct coflow_shard_result {
   uint16_t host; /* The replica that answered. */
 } coflow_shard_result;
 
+/* Where the time of one shard went; see coflow::ReplyTiming. The six times add up to the result's
+ * latency. A time that is unknown is -1, and `attempt_count` is 0 with a daemon of 0.6.0. */
+typedef struct coflow_reply_timing {
+  int64_t request_delay_ns; /* Until the request left for the replica that answered. */
+  int64_t network_ns;       /* In both directions, with relays, grants and retries. */
+  int64_t host_delay_ns;    /* The replica's node was paused or short of CPU. */
+  int64_t queue_ns;         /* The wait for a worker. */
+  int64_t handler_ns;
+  int64_t callback_delay_ns; /* From the reply's arrival on this host to its callback. */
+  uint32_t attempt_count;    /* The replicas that were asked. */
+  uint32_t retry_count;      /* The requests that were repeated. */
+} coflow_reply_timing;
+
 typedef struct coflow_gather_update {
   coflow_status status;
   coflow_miss_reason miss_reason;
@@ -396,6 +409,9 @@ coflow_error coflow_gather_shards(coflow_client* client, const coflow_gather_opt
                                   coflow_gather_result** result);
 /* The version of the replies, for the query's next phase. It is valid as long as `result`. */
 coflow_error coflow_get_result_version(const coflow_gather_result* result, const char** version);
+/* One timing for each of `result->shard_results`. They are valid as long as `result`. */
+coflow_error coflow_get_reply_timings(const coflow_gather_result* result,
+                                      const coflow_reply_timing** timings);
 /* Accepts NULL. */
 void coflow_free_gather_result(coflow_gather_result* result);
 /* Starts a gather, and reports each shard's result and each change of the status. If it returns
@@ -425,6 +441,9 @@ coflow_error coflow_start_gather_shards(coflow_client* client, const coflow_gath
 coflow_error coflow_retain_payload(const coflow_shard_result* result, coflow_buffer** buffer);
 /* Accepts NULL. */
 void coflow_free_buffer(coflow_buffer* buffer);
+/* `result` must be the argument of a running coflow_shard_result_callback. */
+coflow_error coflow_get_reply_timing(const coflow_shard_result* result,
+                                     coflow_reply_timing* timing);
 /* Ends the gather, unless it has ended or its client is closed. */
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle);
 /* The gather keeps running. Accepts NULL. */

@@ -190,12 +190,32 @@ struct GatherOptions {
   std::vector<HostId> preferred_hosts;
 };
 
+// Where the time of one shard went. The six times add up to the time from the call of Gather to the
+// reply's callback. All are absent, and the counts are 0, with a daemon of 0.6.0.
+struct ReplyTiming {
+  // Until the request left for the replica that answered. It includes the time that the caller's
+  // node held the request back, and that it waited for earlier replicas.
+  std::optional<Duration> request_delay;
+  // These four are absent for an error that no handler returned, or that a host of 0.6.0 sent.
+  std::optional<Duration> network_time;  // In both directions, with relays, grants and retries.
+  // The replica's node was late, because it was paused or short of CPU. For a replica of 0.6.0 this
+  // is absent, and counts in `network_time`, as does a delay below 0.5 ms.
+  std::optional<Duration> host_delay;
+  std::optional<Duration> queue_time;  // The wait for a worker.
+  std::optional<Duration> handler_time;
+  // From the reply's arrival on the caller's host to its callback.
+  std::optional<Duration> callback_delay;
+  uint32_t attempt_count = 0;  // The replicas that were asked: one, and any hedges and failovers.
+  uint32_t retry_count = 0;    // The requests that were repeated, because a response was overdue.
+};
+
 // The result of one shard: its verified reply, or the error of the last replica that was tried.
 struct Reply {
   uint32_t shard_index = 0;
   HostId host = kUnknownHost;  // The replica that answered.
   Buffer payload;              // Empty if there is an error.
   std::optional<Error> error;
+  ReplyTiming timing;
 };
 
 using ReplyCallback = std::function<void(Reply)>;

@@ -15,7 +15,7 @@ from coflow._errors import (
     UnavailableError,
 )
 from coflow._flow_reader import FlowReader
-from coflow._gather import AsyncGather, Gather, GatherUpdate, Reply
+from coflow._gather import AsyncGather, Gather, GatherUpdate, Reply, ReplyTiming
 from coflow._native import ANY_VERSION, VERSION, Spec
 from coflow._serving import Request
 from coflow._values import CoflowReport, ExpectedFlow, MissReason, ReadResult, Status, StatusUpdate
@@ -44,6 +44,7 @@ __all__ = [
     "PermissionDeniedError",
     "ReadResult",
     "Reply",
+    "ReplyTiming",
     "Request",
     "ResourceExhaustedError",
     "SendHandle",

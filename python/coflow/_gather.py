@@ -1,6 +1,7 @@
 """The caller's side of a gather: its replies, its updates, and the handles that yield them."""
 
 import dataclasses
+import struct
 from collections.abc import AsyncIterator, Generator, Iterator
 from typing import Any, NamedTuple, Self
 
@@ -10,15 +11,58 @@ from coflow._values import Buffer, MissReason, Status
 from coflow._waiting import wait_for_reply
 
 
-class Reply(NamedTuple):
-    """The result of one shard: its verified reply, or the error of the last replica tried."""
+@dataclasses.dataclass(frozen=True, slots=True)
+class ReplyTiming:
+    """The parts of one shard's latency, in seconds. A time that is unknown is None.
 
+    They add up to the time from the start of the gather to the reply's arrival in this process.
+    """
+
+    request_delay: float | None = None
+    """Until the request left for the replica that answered."""
+    network_time: float | None = None
+    """In both directions, with relays, grants and retries."""
+    host_delay: float | None = None
+    """The replica's node was paused or short of CPU."""
+    queue_time: float | None = None
+    """The wait for a worker."""
+    handler_time: float | None = None
+    callback_delay: float | None = None
+    """From the reply's arrival on this host to its arrival in this process."""
+    attempt_count: int = 0
+    """The replicas that were asked: one, and any hedges and failovers. 0 if it is unknown."""
+    retry_count: int = 0
+    """The requests that were repeated, because a response was overdue."""
+
+
+_TIMING_FORMAT = struct.Struct("8q")
+
+
+class _ReplyFields(NamedTuple):
     shard_index: int
     host: int
     """The replica that answered."""
     payload: Buffer
     """Bytes, or a memoryview with `zero_copy`. Empty if there is an error."""
     error: CoflowError | None
+
+
+class Reply(_ReplyFields):
+    """The result of one shard: its verified reply, or the error of the last replica tried.
+
+    It is a tuple of its four fields, which `timing` is not one of.
+    """
+
+    _packed_timing: bytes | None = None
+
+    @property
+    def timing(self) -> ReplyTiming:
+        """Where the shard's time went."""
+        if self._packed_timing is None:
+            return ReplyTiming()
+        *times, attempt_count, retry_count = _TIMING_FORMAT.unpack(self._packed_timing)
+        values: list[Any] = [time / 1e9 if time >= 0 else None for time in times]
+        return ReplyTiming(*values + [attempt_count, retry_count])
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -49,6 +93,14 @@ def _decode_update(fields: Any) -> GatherUpdate:
     return GatherUpdate(Status(status), at_risk, MissReason(miss_reason), *others)
 
 
+def _decode_event(fields: Any) -> Reply | GatherUpdate:
+    if len(fields) != 2:
+        return _decode_update(fields)
+    reply = tuple.__new__(Reply, fields[0])
+    reply._packed_timing = fields[1]
+    return reply
+
+
 class _BaseGather:
     __slots__ = ("_native", "_client")
 
@@ -72,10 +124,7 @@ class _BaseGather:
 
     def _get_events(self, index: int) -> tuple[list[Reply | GatherUpdate], bool]:
         """Returns the events that have arrived, from `index` on, and whether the last is final."""
-        events: list[Reply | GatherUpdate] = [
-            Reply._make(fields) if len(fields) == len(Reply._fields) else _decode_update(fields)
-            for fields in self._native.events.get_replies(index)
-        ]
+        events = list(map(_decode_event, self._native.events.get_replies(index)))
         last_event = events[-1] if events else None
         return events, isinstance(last_event, GatherUpdate) and last_event.is_final
 

@@ -28,6 +28,16 @@ py::bytes ConvertToBytes(const Buffer& buffer) {
   return {buffer.GetText().data(), buffer.GetText().size()};
 }
 
+// One object, which Reply.timing unpacks only if the job asks for it. An unknown time is -1.
+py::bytes PackTiming(const ReplyTiming& timing) {
+  const auto convert = [](std::optional<Duration> time) { return time ? time->count() : -1; };
+  const std::array<int64_t, 8> fields{convert(timing.request_delay), convert(timing.network_time),
+                                      convert(timing.host_delay),    convert(timing.queue_time),
+                                      convert(timing.handler_time),  convert(timing.callback_delay),
+                                      timing.attempt_count,          timing.retry_count};
+  return {reinterpret_cast<const char*>(fields.data()), sizeof fields};
+}
+
 // Refuses a long iterable before it has consumed all of it.
 template <typename Converter>
 auto ConvertElements(std::string_view name, py::handle iterable, size_t max_count,
@@ -182,8 +192,9 @@ py::object ConvertShardReply(const ShardReply& shard_reply) {
           ? py::object(ConvertToBytes(reply.payload))
           : py::memoryview(py::cast(ReceivedFlow{
                 .bytes = reply.payload, .owner = std::make_shared<Buffer>(reply.payload)}));
-  return py::make_tuple(reply.shard_index, reply.host, payload,
-                        reply.error ? CreateException(*reply.error) : py::none());
+  return py::make_tuple(py::make_tuple(reply.shard_index, reply.host, payload,
+                                       reply.error ? CreateException(*reply.error) : py::none()),
+                        PackTiming(reply.timing));
 }
 
 py::object ConvertGatherUpdate(const GatherUpdate& update) {

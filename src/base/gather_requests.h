@@ -14,6 +14,7 @@
 
 #include "base/histogram.h"
 #include "base/payload.h"
+#include "base/shard_timing.h"
 #include "base/shedding_rank.h"
 #include "base/tree_version.h"
 #include "coflow/gather.h"
@@ -65,6 +66,7 @@ struct GatherRequest {
   std::optional<std::string> served_version;
   TreeVersion tree_version;       // The parent's, or that of the first run of a repeated gather.
   bool reports_versions = false;  // The client can decode GatherProgress::versions.
+  bool reports_timings = false;   // The same for ShardResult::timing.
 };
 
 // The access list of a service's newest registration. The node sends it to the older ones whenever
@@ -156,6 +158,7 @@ struct ShardResult {
   HostId host = kUnknownHost;
   uint64_t checksum = 0;  // The core has verified it.
   Result<PayloadRef> result;
+  ShardTiming timing;  // Unknown for all results of a GatherProgress, or for none.
 };
 
 // See GatherRequest.

@@ -67,6 +67,7 @@ struct OwnedGatherResult : coflow_gather_result {
   GatherUpdate source;
   std::vector<Reply> replies;
   std::vector<coflow_shard_result> reply_views;
+  std::vector<coflow_reply_timing> timing_views;
 };
 
 // Releases the C form of a request, and returns the C++ form, which still holds the payload.
@@ -190,6 +191,18 @@ coflow_shard_result ViewReply(const Reply& reply) {
       .host = reply.host};
 }
 
+coflow_reply_timing ViewTiming(const ReplyTiming& timing) {
+  const auto convert = [](std::optional<Duration> time) { return time ? time->count() : -1; };
+  return {.request_delay_ns = convert(timing.request_delay),
+          .network_ns = convert(timing.network_time),
+          .host_delay_ns = convert(timing.host_delay),
+          .queue_ns = convert(timing.queue_time),
+          .handler_ns = convert(timing.handler_time),
+          .callback_delay_ns = convert(timing.callback_delay),
+          .attempt_count = timing.attempt_count,
+          .retry_count = timing.retry_count};
+}
+
 coflow_gather_update ViewGatherUpdate(const GatherUpdate& update) {
   return {.status = static_cast<coflow_status>(update.status),
           .miss_reason = static_cast<coflow_miss_reason>(update.miss_reason),
@@ -207,7 +220,12 @@ Result<> RunGather(Client& client, const GatherOptions& options, coflow_gather_r
   return client.Gather(options, [&](Reply reply) { owned->replies.push_back(std::move(reply)); })
       .map([&](GatherUpdate update) {
         owned->source = std::move(update);
-        for (const Reply& reply : owned->replies) owned->reply_views.push_back(ViewReply(reply));
+        owned->reply_views.reserve(owned->replies.size());
+        owned->timing_views.reserve(owned->replies.size());
+        for (const Reply& reply : owned->replies) {
+          owned->reply_views.push_back(ViewReply(reply));
+          owned->timing_views.push_back(ViewTiming(reply.timing));
+        }
         owned->update = ViewGatherUpdate(owned->source);
         owned->shard_results = owned->reply_views.data();
         owned->shard_result_count = owned->reply_views.size();
@@ -466,6 +484,14 @@ coflow_error coflow_get_result_version(const coflow_gather_result* result, const
   });
 }
 
+coflow_error coflow_get_reply_timings(const coflow_gather_result* result,
+                                      const coflow_reply_timing** timings) {
+  return RunCall({{"result", result}, {"timings", timings}}, [&] {
+    *timings = static_cast<const coflow::OwnedGatherResult*>(result)->timing_views.data();
+    return Result<>();
+  });
+}
+
 void coflow_free_gather_result(coflow_gather_result* result) {
   delete static_cast<coflow::OwnedGatherResult*>(result);
 }
@@ -522,6 +548,14 @@ coflow_error coflow_start_gather_shards(coflow_client* client, const coflow_gath
 coflow_error coflow_retain_payload(const coflow_shard_result* result, coflow_buffer** buffer) {
   return RunCall({{"result", result}, {"buffer", buffer}}, [&] {
     *buffer = new coflow_buffer{static_cast<const coflow::StreamedResult*>(result)->source.payload};
+    return Result<>();
+  });
+}
+
+coflow_error coflow_get_reply_timing(const coflow_shard_result* result,
+                                     coflow_reply_timing* timing) {
+  return RunCall({{"result", result}, {"timing", timing}}, [&] {
+    *timing = coflow::ViewTiming(static_cast<const coflow::StreamedResult*>(result)->source.timing);
     return Result<>();
   });
 }

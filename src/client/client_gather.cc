@@ -16,7 +16,11 @@ class GatherObserver {
  public:
   GatherObserver(const GatherRequest& request, ReplyCallback on_reply,
                  Callback<GatherUpdate> on_update)
-      : view_(request), on_reply_(std::move(on_reply)), on_update_(std::move(on_update)) {}
+      : view_(request),
+        start_time_(request.deadline -
+                    std::clamp(request.timeout, Duration::zero(), kMaxGatherTimeout)),
+        on_reply_(std::move(on_reply)),
+        on_update_(std::move(on_update)) {}
 
   // Any thread may set the flag, to stop the results that the session has already accepted.
   [[nodiscard]] std::shared_ptr<std::atomic<bool>> GetCancelFlag() const { return is_cancelled_; }
@@ -45,9 +49,12 @@ class GatherObserver {
       // Its end delivers the due notices, so a long batch delays none.
       const StandbyNotifier::CallbackLock lock;
       // Callbacks for expired gathers would keep an overloaded thread from catching up.
-      if (HasEnded() || *is_cancelled_ || (on_reply_ && Clock::now() >= view_.GetDeadline())) break;
+      const Time now = on_reply_ ? Clock::now() : Time::min();
+      if (HasEnded() || *is_cancelled_ || now >= view_.GetDeadline()) break;
       if (!view_.AcceptResult(shard) || !on_reply_) continue;
-      Reply reply{.shard_index = shard.shard_index, .host = shard.host};
+      Reply reply{.shard_index = shard.shard_index,
+                  .host = shard.host,
+                  .timing = shard.timing.Expand(now - start_time_)};
       if (shard.result) {
         reply.payload = BufferConverter::MakeBuffer(std::move(*shard.result));
       } else {
@@ -67,6 +74,7 @@ class GatherObserver {
   }
 
   GatherView view_;
+  Time start_time_;
   ReplyCallback on_reply_;
   Callback<GatherUpdate> on_update_;
   std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
@@ -108,7 +116,8 @@ GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
                         .required_reply_count = options.required_reply_count,
                         .preferred_hosts = options.preferred_hosts,
                         .version = options.version,
-                        .reports_versions = true};
+                        .reports_versions = true,
+                        .reports_timings = true};
   if (options.shards.empty()) request.shard_ids = options.shard_ids;
   request.shards.reserve(options.shards.size());
   for (const std::vector<HostId>& replicas : options.shards) {

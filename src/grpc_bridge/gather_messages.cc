@@ -80,6 +80,18 @@ std::string ReplaceInvalidUtf8(std::string text) {
   return text;
 }
 
+void FillTiming(const ReplyTiming& timing, v1::ShardTiming& message) {
+  constexpr std::chrono::microseconds kUnit(1);
+  if (timing.request_delay) message.set_request_delay_us(*timing.request_delay / kUnit);
+  if (timing.network_time) message.set_network_time_us(*timing.network_time / kUnit);
+  if (timing.host_delay) message.set_host_delay_us(*timing.host_delay / kUnit);
+  if (timing.queue_time) message.set_queue_time_us(*timing.queue_time / kUnit);
+  if (timing.handler_time) message.set_handler_time_us(*timing.handler_time / kUnit);
+  if (timing.callback_delay) message.set_callback_delay_us(*timing.callback_delay / kUnit);
+  message.set_attempt_count(timing.attempt_count);
+  message.set_retry_count(timing.retry_count);
+}
+
 }  // namespace
 
 Result<GatherOptions> BuildGatherOptions(v1::GatherRequest& request,
@@ -118,6 +130,7 @@ v1::ShardResult BuildShardResult(const Reply& reply) {
   v1::ShardResult result;
   result.set_shard_index(reply.shard_index);
   result.set_host(reply.host);
+  if (reply.timing.attempt_count > 0) FillTiming(reply.timing, *result.mutable_timing());
   if (!reply.error) {
     result.set_reply(std::string(reply.payload.GetText()));
     return result;

@@ -1,6 +1,8 @@
 // The encoding of the messages of base/gather_requests.h. Their payloads travel inside the frame.
 #pragma once
 
+#include <bit>
+
 #include "base/gather_requests.h"
 #include "ipc/framing.h"
 #include "ipc/payloads.h"
@@ -82,8 +84,15 @@ void SerializeBody(Codec& codec, GatherRequest& request) {
                                 : request.parent_call_id;
   codec(request.service, request.service_owner_uid, request.id, request.deadline, request.timeout,
         request.weight, request.min_reply_count, request.required_reply_count,
-        request.expected_handler_time, request.shedding_rank, request.is_hedge,
-        request.callback_delay, parent_call_id);
+        request.expected_handler_time);
+  // A nested gather that reports timings has this flag before its rank. A daemon of 0.6.0 takes any
+  // flag but 0 for a present value.
+  constexpr uint8_t kRankWithTimings = 2;
+  uint8_t rank_flag = !request.shedding_rank ? 0 : request.reports_timings ? kRankWithTimings : 1;
+  codec(rank_flag);
+  if (rank_flag != 0)
+    codec(request.shedding_rank ? *request.shedding_rank : request.shedding_rank.emplace());
+  codec(request.is_hedge, request.callback_delay, parent_call_id);
   SerializeList(codec, request.shards, kMaxShardCount, [&](ReplicaList& replicas) {
     SerializeList(codec, replicas, kMaxReplicaCount, [&](HostId& host) { codec(host); });
   });
@@ -94,6 +103,7 @@ void SerializeBody(Codec& codec, GatherRequest& request) {
   if constexpr (Codec::kIsDecoder) {
     request.parent_call_id = parent_call_id == kUnusedCallId ? 0 : parent_call_id;
     request.reports_versions = has_addressing || parent_call_id == kUnusedCallId;
+    request.reports_timings = request.reports_versions || rank_flag == kRankWithTimings;
   }
   if (!has_addressing) return;
   codec(request.shard_ids, request.preferred_hosts, request.version, request.served_version,
@@ -153,6 +163,14 @@ void SerializeBody(Codec& /*codec*/, RetireRequest& /*request*/) {}
 template <typename Codec>
 void SerializeBody(Codec& /*codec*/, StopRequest& /*request*/) {}
 
+// As three words, which cost a fraction of the instructions of nine numbers.
+template <typename Codec>
+void SerializeTiming(Codec& codec, ShardTiming& timing) {
+  auto words = std::bit_cast<std::array<uint64_t, 3>>(timing);
+  codec(Fixed64{words[0]}, Fixed64{words[1]}, Fixed64{words[2]});
+  if constexpr (Codec::kIsDecoder) timing = std::bit_cast<ShardTiming>(words);
+}
+
 template <typename Codec>
 void SerializeBody(Codec& codec, GatherProgress& progress) {
   SerializeList(codec, progress.results, kMaxShardCount, [&](ShardResult& shard) {
@@ -160,7 +178,11 @@ void SerializeBody(Codec& codec, GatherProgress& progress) {
     SerializeResult(codec, shard.checksum, shard.result);
   });
   bool has_update = progress.update.has_value();
-  codec(has_update);
+  bool has_timings = !progress.results.empty() && progress.results.front().timing.attempt_count > 0;
+  SerializeFlags(codec, has_update, has_timings);
+  if (has_timings) {
+    for (ShardResult& shard : progress.results) SerializeTiming(codec, shard.timing);
+  }
   if (has_update) {
     GatherUpdate& update = progress.update ? *progress.update : progress.update.emplace();
     codec(update.status, update.miss_reason, progress.report_time);

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "coflow/types.h"
+#include "coflow/gather.h"
 
 namespace coflow {
 
@@ -31,11 +31,23 @@ inline std::string_view GetStageName(FlowStage stage) {
   return "delivered";
 }
 
-// These two return null for an absent value.
+// These three return null for an absent value.
 
 inline nlohmann::json ConvertToMilliseconds(const std::optional<Duration>& duration) {
   if (!duration) return nullptr;
   return std::chrono::duration<double, std::milli>(*duration).count();
+}
+
+inline nlohmann::json ConvertTiming(const ReplyTiming& timing) {
+  if (timing.attempt_count == 0) return nullptr;
+  return {{"request_delay_ms", ConvertToMilliseconds(timing.request_delay)},
+          {"network_time_ms", ConvertToMilliseconds(timing.network_time)},
+          {"host_delay_ms", ConvertToMilliseconds(timing.host_delay)},
+          {"queue_time_ms", ConvertToMilliseconds(timing.queue_time)},
+          {"handler_time_ms", ConvertToMilliseconds(timing.handler_time)},
+          {"callback_delay_ms", ConvertToMilliseconds(timing.callback_delay)},
+          {"attempt_count", timing.attempt_count},
+          {"retry_count", timing.retry_count}};
 }
 
 inline nlohmann::json ConvertDemotionCause(const std::optional<DemotionCause>& cause) {

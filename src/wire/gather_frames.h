@@ -206,6 +206,34 @@ struct RequestFrame {
   }
 };
 
+// The waits of a call that its queue time omits. They are only reported, and decide nothing.
+struct HostDelays {
+  // A smaller sum is sent as 0, so that the reply of a healthy host needs no bytes for it.
+  static constexpr uint32_t kMinSumMicroseconds = 500;
+
+  [[nodiscard]] bool IsZero() const { return dispatch_us == 0 && node_us == 0; }
+
+  uint32_t dispatch_us = 0;  // From the node's queue to the start of the handler.
+  uint32_t node_us = 0;      // The request waited in the node's socket, or the answer for the node.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(dispatch_us, node_us);
+  }
+};
+
+// What a host reports about a call that its handler has answered.
+struct CallTimes {
+  uint32_t handler_time_us = 0;  // These two are those of a ReplyFrame.
+  uint32_t queue_time_us = 0;
+  HostDelays delays;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(handler_time_us, queue_time_us, delays);
+  }
+};
+
 // Sender to lead: the first datagram of a reply. It is the last frame of its datagram.
 struct ReplyFrame {
   CoflowKey key = 0;
@@ -220,13 +248,16 @@ struct ReplyFrame {
   uint32_t optional_wait_us = 0;
   Bytes payload;
   std::optional<TreeVersion> tree_version;  // What the gathers nested in the call have used.
+  HostDelays delays;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
           handler_time_us, queue_time_us);
-    if (Codec::kIsDecoder || optional_wait_us > 0 || tree_version)
+    if (Codec::kIsDecoder || optional_wait_us > 0 || !delays.IsZero() || tree_version)
       SerializeTrailingFields(codec, optional_wait_us);
+    if (Codec::kIsDecoder || !delays.IsZero() || tree_version)
+      SerializeTrailingFields(codec, delays);
     if (Codec::kIsDecoder || tree_version) SerializeTrailingFields(codec, tree_version);
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
@@ -235,7 +266,7 @@ struct ReplyFrame {
 };
 
 // An upper bound on the encoded size of a ReplyFrame that a whole reply follows, unless it has
-// an `optional_wait_us` or a `tree_version`.
+// an `optional_wait_us`, `delays` or a `tree_version`.
 inline constexpr size_t kMaxReplyHeaderBytes = 33;
 
 enum class CallProgress : uint8_t {
@@ -270,6 +301,7 @@ struct CallProgressFrame {
   uint8_t nested_failover_count = 0;  // For kFailed: those of a failed shard of a nested gather.
   uint32_t remaining_time_us = 0;     // For kRunning and kWaiting: few such calls need longer.
   bool is_acknowledgement = false;  // For those two and kQueued: no retry has asked for the frame.
+  std::optional<CallTimes> times;   // For kFailed, if `run` is kReturned.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -281,7 +313,7 @@ struct CallProgressFrame {
         SerializeTrailingFields(codec, is_acknowledgement);
     }
     if (progress == CallProgress::kFailed && (Codec::kIsDecoder || run != FailedRun::kNone))
-      SerializeTrailingFields(codec, run, nested_failover_count);
+      SerializeTrailingFields(codec, run, nested_failover_count, times);
     if ((progress == CallProgress::kRunning || progress == CallProgress::kWaiting) &&
         (Codec::kIsDecoder || remaining_time_us > 0 || is_acknowledgement)) {
       SerializeTrailingFields(codec, remaining_time_us, is_acknowledgement);

@@ -254,6 +254,9 @@ static void reply_with_shard(void* context, coflow_request* request) {
 }
 
 static void expect_second_version(void* context, const coflow_shard_result* result) {
+  coflow_reply_timing timing;
+  EXPECT_OK(coflow_get_reply_timing(result, &timing));
+  EXPECT(timing.attempt_count == 1 && timing.queue_ns >= 0 && timing.network_ns >= 0);
   (void)context;
   EXPECT(has_text(result->payload, "42 v2 first"));
 }
@@ -282,8 +285,13 @@ static void test_gather_by_shard_id(coflow_client* client) {
   EXPECT_OK(coflow_gather_shards(client, &options, NULL, &selection, &result));
   EXPECT_OK(coflow_get_result_version(result, &version));
   EXPECT(strcmp(version, "v1") == 0 && result->shard_result_count == 2);
+  const coflow_reply_timing* timings;
+  EXPECT_OK(coflow_get_reply_timings(result, &timings));
   for (size_t index = 0; index < 2; ++index) {
     const coflow_shard_result* shard = &result->shard_results[index];
+    EXPECT(timings[index].attempt_count >= 1 && timings[index].request_delay_ns >= 0);
+    EXPECT(shard->shard_index == 0 ? timings[index].handler_ns >= 0
+                                   : timings[index].handler_ns == -1);
     EXPECT(shard->shard_index == 0 ? has_text(shard->payload, "41 v1 first")
                                    : strstr(shard->error_message, "shard 42") != NULL);
   }

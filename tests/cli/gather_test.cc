@@ -56,6 +56,8 @@ TEST_F(CliGatherTest, FailedProgramIsAShardErrorThatAReplicaOrAMinimumCovers) {
   EXPECT_THAT(failed, ExitsWith(ExitCode::kMissed));
   EXPECT_THAT(failed.output,
               AllOf(HasSubstr("exit status 7"), HasSubstr(R"("payload_base64":"aGk=")")));
+  EXPECT_THAT(failed.output, AllOf(HasSubstr(R"("attempt_count":1)"), HasSubstr("handler_time_ms"),
+                                   testing::Not(HasSubstr(R"(_ms":null)"))));
   EXPECT_EQ(failed.ParseJson()["absent_shards"], nlohmann::json::array({0}));
   EXPECT_THAT(RunOn(0, {"gather", "test", "host1,host2", "-t", "60s"}), Succeeds());
   EXPECT_THAT(RunOn(0, {"gather", "test", "1", "2", "--min-replies", "1", "-t", "60s"}),

@@ -86,6 +86,7 @@ class IpcTest : public testing::Test {
         update,
         FlowData{Status::kMissed, {}, {4, 5}},
         GatherProgress{{{0, 1, 8, payload}, {1, 3, 0, tl::unexpected(Error{})}}, GatherUpdate{}},
+        GatherProgress{{{0, 1, 8, payload, {1, 2, 3, 4, 5, 6, 7, 1, 1}}}},
         ServiceCall{7, 9, 1, 1000, 2, Time(5s), payload},
         CallCancelled{7},
         AdmissionLimits{1000, Time(5s), {{1, -300}, {4, 20}}},
@@ -165,7 +166,7 @@ TEST_F(IpcTest, EveryMessageEncodesToTheSameBytesAfterDecoding) {
   })));
   EXPECT_EQ(TakeWrittenBytes(), bytes);
   for (size_t read_size = 1; read_size < 100; ++read_size)
-    EXPECT_EQ(DecodeAll(bytes, read_size), 23);
+    EXPECT_EQ(DecodeAll(bytes, read_size), 24);
 }
 
 TEST_F(IpcTest, TruncatedAndExtendedBodiesAreRefused) {

@@ -49,6 +49,8 @@ def test_concurrent_two_tier_gathers(run_with_clients):
         for index, gather in enumerate(gathers):
             assert (await gather).status == Status.COMPLETE
             assert [reply.payload async for reply in gather] == [b"%da+%db" % (index, index)]
+            (timing,) = [reply.timing async for reply in gather]
+            assert timing.handler_time > 0 and timing.attempt_count == 1
 
 
 @pytest.mark.parametrize("ending", ["cancel", "stop_serving", "close"])

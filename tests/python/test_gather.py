@@ -1,6 +1,7 @@
 """Gathers and services through the blocking client."""
 
 import asyncio
+import dataclasses
 import os
 import queue
 import random
@@ -48,6 +49,42 @@ def test_every_shard_gets_the_request_and_its_metadata(lead, senders):
     for request in requests:
         assert (request.coflow_id, request.caller_host, request.caller_uid) == (77, 0, os.geteuid())
         assert request.deadline == pytest.approx(outcome.deadline, abs=TIMEOUT / 4)
+
+
+def test_each_reply_has_its_queue_time_and_its_handler_time(lead, senders):
+    def handle(request):
+        time.sleep(0.1)
+        if request.shard_index == 1:
+            raise ValueError("planted")
+        return b"hits"
+
+    senders[0].serve("test", handle)
+    start_time = time.monotonic()
+    first, second = lead.gather("test", [1, 1], timeout=TIMEOUT)
+    latency = time.monotonic() - start_time
+    assert [reply.shard_index for reply in (first, second) if reply.error] == [1]
+    assert first.timing.handler_time >= 0.1 and second.timing.handler_time >= 0.1
+    assert second.timing.queue_time > first.timing.queue_time
+    *times, attempt_count, _ = dataclasses.astuple(second.timing)
+    assert 0.2 <= sum(times) <= latency
+    assert attempt_count == 1
+
+
+def test_timing_is_unknown_for_a_service_that_nobody_serves(lead):
+    (reply,) = lead.gather("absent", [1], timeout=TIMEOUT)
+    timing = reply.timing
+    assert (timing.network_time, timing.queue_time, timing.handler_time) == (None, None, None)
+    assert timing.attempt_count == 1
+
+
+def test_nested_gather_by_host_has_timings(lead, senders):
+    def aggregate(request):
+        (reply,) = senders[0].gather("leaf", [2], parent=request)
+        return b"%r" % (reply.timing.handler_time >= 0.05)
+
+    senders[1].serve("leaf", lambda request: time.sleep(0.05) or b"hits")
+    senders[0].serve("test", aggregate)
+    assert collect_payloads(lead.gather("test", [1], timeout=TIMEOUT)) == {0: b"True"}
 
 
 @pytest.mark.parametrize("convert", [bytes, bytearray, memoryview])

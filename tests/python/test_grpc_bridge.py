@@ -231,6 +231,9 @@ def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Depl
     results, update = deployment.gather(shards, metadata=metadata, id=9)
 
     assert [(result.host, result.reply) for result in results] == [(1, b"A"), (2, b"B")]
+    for timing in (result.timing for result in results):
+        assert timing.handler_time_us > 0 and timing.attempt_count == 1
+        assert timing.HasField("queue_time_us") and timing.HasField("network_time_us")
     assert (update.status, update.reply_count) == (update.STATUS_COMPLETE, 2)
     for request, shard_id in ((b"a", "77"), (b"b", "1")):
         received, remaining_seconds = calls[request]

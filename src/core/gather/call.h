@@ -132,6 +132,7 @@ struct Call {
   SheddingRank shedding_rank;
   uint32_t queue_time_us = 0;  // See ReplyFrame.
   uint32_t handler_time_us = 0;
+  HostDelays host_delays;
   NestedCost nested_cost;
   ErrorCode error_code = ErrorCode::kInternal;
   uint64_t checksum = 0;

@@ -9,7 +9,7 @@ namespace coflow {
 namespace {
 
 // An upper bound on the encoded size of a CallProgressFrame, without its message.
-constexpr size_t kMaxErrorHeaderBytes = 19;
+constexpr size_t kMaxErrorHeaderBytes = 40;
 // With less time left, an unsent reply expires before a check could free it.
 constexpr Duration kMinCheckedTimeLeft = 1s;
 constexpr uint32_t kChecksBeforeReport = 4;
@@ -27,7 +27,13 @@ ReplyFrame MakeReplyFrame(const Call& call) {
           .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us),
           .tree_version = call.tree_version && call.tree_version->IsDecided()
                               ? std::optional(*call.tree_version)
-                              : std::nullopt};
+                              : std::nullopt,
+          .delays = call.host_delays};
+}
+
+std::optional<CallTimes> GetCallTimes(const Call& call) {
+  if (call.failed_run != FailedRun::kReturned) return std::nullopt;
+  return CallTimes{call.handler_time_us, call.queue_time_us, call.host_delays};
 }
 
 }  // namespace
@@ -41,7 +47,8 @@ void CallResponder::Respond(Call& call) {
                                  .error_code = call.error_code,
                                  .error_message = call.payload->GetResidentBytes(),
                                  .run = call.failed_run,
-                                 .nested_failover_count = call.nested_cost.failover_count});
+                                 .nested_failover_count = call.nested_cost.failover_count,
+                                 .times = GetCallTimes(call)});
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "core/gather/gather_tuning.h"
+#include "core/gather/reply_timing.h"
 
 namespace coflow {
 namespace {
@@ -330,6 +331,9 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
   shard.optional_wait = std::min(frame.optional_wait_us, frame.handler_time_us) * 1us;
   shard.handler_time = frame.handler_time_us * 1us;
   shard.announcement_time = services_.now;
+  StartTiming(shard, peer, GetStartTime(),
+              CallTimes{frame.handler_time_us, frame.queue_time_us, frame.delays},
+              resources_.ports.GetPeers().HasCapability(peer, Capability::kHostHealth));
   const Duration handler_time = GetCallTime(frame);
   table_.RecordRoundTrip(shard, peer, services_.now - shard.delivery_time - handler_time);
   shard.lateness = std::max(services_.now - shard.GetDueTime(handler_time), Duration::zero());
@@ -424,6 +428,7 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
       std::make_unique<Error>(Error{frame.error_code, std::string(AsText(frame.error_message))});
   if (shard->receiver && shard->receiver->GetSender() == peer) shard->receiver.reset();
   if (switcher_.TryFailOver(*shard, peer, frame)) return UpdateDemand();
+  StartTiming(*shard, peer, GetStartTime(), frame.times, /*reports_delays=*/true);
   if (frame.run == FailedRun::kNone) {
     if (auto served = resources_.model.resolver.CheckServed(request_, shard->index); !served)
       *shard->last_error = std::move(served.error());
@@ -438,6 +443,7 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   table_.ReleaseReservation(shard, /*has_arrived=*/false);
   shard.receiver.reset();
   if (!result) shard.lateness = std::max(services_.now - shard.GetDueTime({}), Duration::zero());
+  FinishTiming(shard, GetAge() - services_.socket_delay);
   last_shard_ = &shard;
   if (result) {
     ++services_.metrics.flows_verified;
@@ -457,7 +463,8 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
     const Duration delay = batch_->members.size() > 1 ? kGatherTuning.batches.report_delay : 0s;
     report_time_ = std::min(services_.now + delay, request_.deadline - request_.timeout / 4);
   }
-  progress_.results.push_back({shard.index, host, checksum, std::move(result)});
+  progress_.results.push_back({shard.index, host, checksum, std::move(result),
+                               request_.reports_timings ? shard.timing : ShardTiming{}});
   UpdateDemand();
   RequestPoll();
   const uint32_t reply_count = table_.GetCount(ShardState::kDelivered);

@@ -136,6 +136,7 @@ void LossRecovery::Retry(Shard& shard) {
 
 void LossRecovery::QueueRetry(Shard& shard) {
   ++retry_count_;
+  if (shard.retry_count < UINT8_MAX) ++shard.retry_count;
   ++services_.metrics.requests_retried;
   scheduler_.QueueRetry(shard);
 }

@@ -30,6 +30,7 @@ bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
   }
   shard.is_hedged = true;
   shard.hedge_host = *table_.AddReplica(shard, shard.chosen_replicas);
+  shard.hedge_time = services_.now;
   writer_.SendHedge(shard, shard.hedge_host);
   ++hedge_count_;
   ++services_.metrics.requests_hedged;

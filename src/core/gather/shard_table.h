@@ -95,6 +95,7 @@ struct Shard {
   uint8_t request_count = 0;                            // Saturates.
   uint8_t timeout_count = 0;      // Since `host` was chosen or last responded; saturates.
   uint8_t mixed_reply_count = 0;  // Replies that were requested again after a checksum error.
+  uint8_t retry_count = 0;        // Saturates.
   Time start_time;                // When `host` was sent the body.
   Time delivery_time;             // The same, plus the time that the upload of the body takes.
   Time grant_time;                // When the port planned to receive the first grant's bytes.
@@ -103,6 +104,7 @@ struct Shard {
   Duration socket_delay{};        // The part of `lateness` that passed in the lead's socket.
   Time progress_time;             // Of the last new bytes or CallProgressFrame.
   Time first_start_time;          // When `first_host` was sent the body.
+  Time hedge_time;                // When `hedge_host` was.
   Time first_late_time = kNever;  // From then a silence of `first_host` is that host's own fault.
   Time retry_time = kNever;       // When `host` was sent the first retry that it has not answered.
   Time expected_end_time;         // Of the call, as `host` has estimated it.
@@ -112,6 +114,8 @@ struct Shard {
   uint64_t failed_checksum = 0;  // Of the last `mixed_reply_count` replies.
   Duration optional_wait{};      // See ReplyFrame.
   Duration handler_time{};
+  ShardTiming
+      timing;  // Of the announced reply, or of the last error; see core/gather/reply_timing.h.
   std::optional<ReplyReceiver> receiver;
   // These three are only for `coflow explain`.
   HostId progress_host = kUnknownHost;  // The last replica that reported progress.

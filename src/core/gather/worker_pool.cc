@@ -250,6 +250,12 @@ Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
   RecordRunTime(run_time);
   if (call != nullptr) {
     call->handler_time_us = run_time / 1us;
+    const Duration dispatch_time = start_time - delivery.time;
+    const Duration node_delay = call->socket_delay + (services_.now - end_time);
+    if (dispatch_time + node_delay >= HostDelays::kMinSumMicroseconds * 1us) {
+      call->host_delays = {static_cast<uint32_t>(dispatch_time / 1us),
+                           static_cast<uint32_t>(node_delay / 1us)};
+    }
     if (!JudgeRun(*call, run_time, call->rival_time, !answer.result || end_time >= call->deadline))
       health_.RecordReply(run_time, call->is_trial);
   } else if (delivery.rival_time > Duration::zero() &&
