@@ -9,7 +9,8 @@ if(COFLOW_BUILD_TESTS)
 endif()
 
 file(GLOB component_lists CONFIGURE_DEPENDS
-  src/*/CMakeLists.txt lab/*/CMakeLists.txt examples/CMakeLists.txt python/CMakeLists.txt)
+  src/*/CMakeLists.txt lab/*/CMakeLists.txt examples/CMakeLists.txt python/CMakeLists.txt
+  java/CMakeLists.txt)
 if(COFLOW_BUILD_TESTS)
   file(GLOB test_lists CONFIGURE_DEPENDS lab/benchmarks/*/CMakeLists.txt tests/*/CMakeLists.txt)
 endif()

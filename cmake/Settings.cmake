@@ -1,5 +1,6 @@
 option(COFLOW_BUILD_TESTS "Build the tests" ON)
 option(COFLOW_BUILD_PYTHON "Build the Python package; needs pybind11" OFF)
+option(COFLOW_BUILD_JAVA "Build the Java library; needs JDK 17" OFF)
 option(COFLOW_BUILD_GRPC "Build coflow-grpc, and the benchmarks that need gRPC" OFF)
 option(COFLOW_BUILD_FUZZERS "Build the libFuzzer targets; needs Clang" OFF)
 set(COFLOW_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")

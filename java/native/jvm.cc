@@ -1,0 +1,144 @@
+#include "jvm.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "coflow_Native.h"
+
+namespace coflow::jni {
+namespace {
+
+constexpr jint kJniVersion = JNI_VERSION_10;
+
+JavaVM* virtual_machine;
+Symbols symbols;
+// Its destructor runs after those of the thread's thread_local variables, which may need the JVM.
+pthread_key_t attachment_key;
+thread_local UpcallScope::Kind upcall_kind = UpcallScope::Kind::kNone;
+
+void ResolveSymbols(JNIEnv* env) {
+  const auto require = [env](auto value) {
+    ThrowIfPending(env);
+    return value;
+  };
+  const auto find_class = [&](const char* name) {
+    const LocalReference<jclass> found(env, require(env->FindClass(name)));
+    return static_cast<jclass>(CreateGlobalReference(env, found.Get()));
+  };
+  const auto find_method = [&](jclass owner, const char* name, const char* signature) {
+    return require(env->GetMethodID(owner, name, signature));
+  };
+  symbols.byte_array_class = find_class("[B");
+  symbols.put_buffer = find_method(find_class("java/nio/ByteBuffer"), "put",
+                                   "(Ljava/nio/ByteBuffer;)Ljava/nio/ByteBuffer;");
+  symbols.exception_class = find_class("coflow/CoflowException");
+  symbols.create_exception = find_method(symbols.exception_class, "<init>", "(I[B)V");
+  symbols.update_class = find_class("coflow/GatherUpdate");
+  symbols.create_update = find_method(symbols.update_class, "<init>", "(IIZJI[I[B)V");
+  symbols.request_class = find_class("coflow/Request");
+  symbols.create_request = find_method(symbols.request_class, "<init>", "(J[BJIJJII[B[[B)V");
+  symbols.run_handler = find_method(symbols.request_class, "runHandler", "(Lcoflow/Handler;)V");
+  symbols.fail_request = find_method(symbols.request_class, "failAfterError", "()V");
+  const jclass gather_class = find_class("coflow/RunningGather");
+  symbols.handle_reply = find_method(gather_class, "handleReply", "(III[B)V");
+  symbols.handle_update = find_method(gather_class, "handleUpdate", "(Lcoflow/GatherUpdate;Z)V");
+  symbols.handle_error = find_method(gather_class, "handleError", "(Ljava/lang/Throwable;Z)V");
+  symbols.request_handle_class = find_class("coflow/RequestHandle");
+  symbols.handle_cancellation =
+      require(env->GetStaticMethodID(symbols.request_handle_class, "handleCancellation", "(J)V"));
+  symbols.native_class = find_class("coflow/Native");
+  symbols.initialize_thread =
+      require(env->GetStaticMethodID(symbols.native_class, "initializeThread", "()V"));
+}
+
+}  // namespace
+
+const Symbols& GetSymbols() { return symbols; }
+
+JNIEnv* GetThreadEnvironment() {
+  void* attached = nullptr;
+  if (virtual_machine->GetEnv(&attached, kJniVersion) == JNI_OK)
+    return static_cast<JNIEnv*>(attached);
+  char name[] = "coflow";
+  JavaVMAttachArgs arguments{.version = kJniVersion, .name = name};
+  if (virtual_machine->AttachCurrentThreadAsDaemon(&attached, &arguments) != JNI_OK) return nullptr;
+  pthread_setspecific(attachment_key, attached);
+  auto* env = static_cast<JNIEnv*>(attached);
+  env->CallStaticVoidMethod(symbols.native_class, symbols.initialize_thread);
+  env->ExceptionClear();
+  return env;
+}
+
+void ThrowError(JNIEnv* env, coflow_error code, std::string_view message) {
+  const auto text = CreateText(env, message);
+  const LocalReference<jthrowable> exception(
+      env, env->NewObject(symbols.exception_class, symbols.create_exception, code, text.Get()));
+  if (exception.Get() != nullptr) env->Throw(exception.Get());
+  throw PendingException();
+}
+
+void ThrowIfFailed(JNIEnv* env, coflow_error code) {
+  if (code != COFLOW_OK) ThrowError(env, code, coflow_get_error_message());
+}
+
+void ThrowOutOfMemory(JNIEnv* env) {
+  ThrowError(env, COFLOW_ERROR_RESOURCE_EXHAUSTED, "out of native memory");
+}
+
+jobject CreateGlobalReference(JNIEnv* env, jobject object) {
+  jobject reference = env->NewGlobalRef(object);
+  if (reference == nullptr) throw std::bad_alloc();
+  return reference;
+}
+
+void DeleteGlobalReference(void* reference) {
+  if (JNIEnv* env = GetThreadEnvironment()) env->DeleteGlobalRef(static_cast<jobject>(reference));
+}
+
+LocalReference<jbyteArray> CreateByteArray(JNIEnv* env, coflow_bytes bytes) {
+  const auto size = static_cast<jsize>(bytes.size);
+  jbyteArray array = env->NewByteArray(size);
+  if (array == nullptr) throw PendingException();
+  env->SetByteArrayRegion(array, 0, size, static_cast<const jbyte*>(bytes.data));
+  return {env, array};
+}
+
+LocalReference<jbyteArray> CreateText(JNIEnv* env, std::string_view text) {
+  if (text.empty()) return {env, nullptr};
+  return CreateByteArray(env, {text.data(), text.size()});
+}
+
+jfieldID FieldReader::FindField(const char* name, const char* signature) const {
+  jfieldID field = env_->GetFieldID(class_.Get(), name, signature);
+  if (field == nullptr) throw PendingException();
+  return field;
+}
+
+UpcallScope::UpcallScope(Kind kind) : previous_kind_(std::exchange(upcall_kind, kind)) {}
+
+UpcallScope::~UpcallScope() { upcall_kind = previous_kind_; }
+
+}  // namespace coflow::jni
+
+using namespace coflow::jni;
+
+JNIEXPORT jint JNI_OnLoad(JavaVM* machine, void* /*reserved*/) {
+  virtual_machine = machine;
+  const auto detach_thread = [](void*) { virtual_machine->DetachCurrentThread(); };
+  if (pthread_key_create(&attachment_key, detach_thread) != 0) return JNI_ERR;
+  try {
+    ResolveSymbols(GetThreadEnvironment());
+  } catch (...) {
+    return JNI_ERR;
+  }
+  return kJniVersion;
+}
+
+jboolean Java_coflow_Native_isInCallback(JNIEnv*, jclass) {
+  return upcall_kind == UpcallScope::Kind::kCallback;
+}
+
+jboolean Java_coflow_Native_isInHandler(JNIEnv*, jclass) {
+  return upcall_kind == UpcallScope::Kind::kHandler;
+}

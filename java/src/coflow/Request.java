@@ -1,0 +1,238 @@
+package coflow;
+
+import static coflow.Conversions.decodeText;
+import static coflow.Conversions.requireNonNull;
+
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * One request, as its handler receives it. Every method is thread-safe. The first answer counts,
+ * and later ones do nothing. A request that is garbage-collected without an answer fails.
+ */
+public final class Request {
+  private static final byte[] UNREPORTED_ERROR_MESSAGE =
+      "the handler failed, and so did the description of its error".getBytes(
+          StandardCharsets.UTF_8);
+
+  private final RequestHandle handle;
+  private final byte[] payload;
+  private final long shardId;
+  private final int shardIndex;
+  private final long deadlineNanos;
+  private final long coflowId;
+  private final int callerHost;
+  private final int callerUid;
+  private final byte[] version;
+  private final byte[][] metadata; // Keys and values alternate; null if there are none.
+
+  /** The native library calls this constructor, and then {@link #runHandler}. */
+  private Request(long address, byte[] payload, long shardId, int shardIndex, long deadlineNanos,
+      long coflowId, int callerHost, int callerUid, byte[] version, byte[][] metadata) {
+    handle = new RequestHandle(address);
+    this.payload = payload;
+    this.shardId = shardId;
+    this.shardIndex = shardIndex;
+    this.deadlineNanos = deadlineNanos;
+    this.coflowId = coflowId;
+    this.callerHost = callerHost;
+    this.callerUid = callerUid;
+    this.version = version;
+    this.metadata = metadata;
+  }
+
+  /** Returns a new view of the request's bytes, which is backed by an array. */
+  public ByteBuffer getPayload() {
+    return ByteBuffer.wrap(payload);
+  }
+
+  /** The id that the caller chose for the shard, or else its index. */
+  public long getShardId() {
+    return shardId;
+  }
+
+  /** The position of the shard in the caller's list. */
+  public int getShardIndex() {
+    return shardIndex;
+  }
+
+  /** The version for which the handler must answer. */
+  public String getVersion() {
+    return decodeText(version);
+  }
+
+  /** This host's estimate of the deadline, on the clock of {@link System#nanoTime}. */
+  public long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** The time until the deadline, which is negative after it. */
+  public Duration getRemainingTime() {
+    return Duration.ofNanos(deadlineNanos - System.nanoTime());
+  }
+
+  /** The label that the caller set with {@link GatherOptions#id}. */
+  public long getCoflowId() {
+    return coflowId;
+  }
+
+  public int getCallerHost() {
+    return callerHost;
+  }
+
+  /** An unsigned number. */
+  public int getCallerUid() {
+    return callerUid;
+  }
+
+  /** The caller's pairs in their order. The keys are decoded as UTF-8. */
+  public List<Map.Entry<String, ByteBuffer>> getMetadata() {
+    List<Map.Entry<String, ByteBuffer>> pairs = new ArrayList<>();
+    for (int index = 0; metadata != null && index < metadata.length; index += 2) {
+      pairs.add(Map.entry(decodeText(metadata[index]), ByteBuffer.wrap(metadata[index + 1])));
+    }
+    return pairs;
+  }
+
+  /** The first value of {@code key}, decoded as UTF-8. */
+  public Optional<String> findMetadata(String key) {
+    return getMetadata()
+        .stream()
+        .filter(pair -> pair.getKey().equals(key))
+        .findFirst()
+        .map(pair -> decodeText(pair.getValue().array()));
+  }
+
+  /**
+   * Whether an answer is useless, because the gather has ended or the client has lost its node. The
+   * value no longer changes after the answer.
+   */
+  public boolean isCancelled() {
+    return handle.isCancelled();
+  }
+
+  /**
+   * Runs {@code callback} once if the request is cancelled before it is answered. All such
+   * callbacks of the process share one thread, so it must not block. If it throws, the request
+   * fails.
+   */
+  public void addCancelCallback(Runnable callback) {
+    requireNonNull("callback", callback);
+    handle.addCancelCallback(() -> {
+      try {
+        callback.run();
+      } catch (Throwable error) {
+        fail(error);
+      }
+    });
+  }
+
+  /** Answers with a copy of {@code reply}. */
+  public void reply(byte[] reply) {
+    sendArray(requireNonNull("reply", reply), 0, reply.length);
+  }
+
+  /**
+   * Answers with a copy of the remaining bytes of {@code reply}, whose position stays unchanged.
+   */
+  public void reply(ByteBuffer reply) {
+    ByteBuffer slice = requireNonNull("reply", reply).slice();
+    if (slice.hasArray()) {
+      sendArray(slice.array(), slice.arrayOffset(), slice.remaining());
+      return;
+    }
+    long address = takeAddress();
+    if (address != 0) {
+      Native.replyWithBuffer(address, slice, slice.remaining());
+    }
+  }
+
+  /** Answers without a copy. */
+  public void reply(SharedPayload reply) {
+    ByteBuffer buffer = requireNonNull("reply", reply).getDirectBuffer();
+    long address = takeAddress();
+    if (address != 0) {
+      Native.replyWithSharedBuffer(address, buffer);
+    }
+  }
+
+  /** Answers with the value of {@code stage} once it completes, or fails with its exception. */
+  public void replyWhenComplete(CompletionStage<ByteBuffer> stage) {
+    requireNonNull("stage", stage).thenAccept(this::reply).exceptionally(error -> {
+      fail(error);
+      return null;
+    });
+  }
+
+  /** Answers with an error, which becomes the shard's result unless another replica replies. */
+  public void fail(ErrorCode code, String message) {
+    String text = requireNonNull("message", message).replace('\0', '\uFFFD');
+    handle.fail(requireNonNull("code", code), text.getBytes(StandardCharsets.UTF_8));
+    Reference.reachabilityFence(this);
+  }
+
+  /** The same with the code of a {@link CoflowException}, or else {@link ErrorCode#INTERNAL}. */
+  public void fail(Throwable error) {
+    boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
+    Throwable cause = isWrapper ? Objects.requireNonNullElse(error.getCause(), error) : error;
+    if (requireNonNull("error", cause) instanceof CoflowException exception) {
+      fail(exception.getCode(), Objects.toString(exception.getMessage(), ""));
+    } else {
+      fail(ErrorCode.INTERNAL, "the handler threw " + cause);
+    }
+  }
+
+  /** Passes the request's address to {@code function}, during which any thread may answer it. */
+  long callAsParent(LongUnaryOperator function) {
+    long address = handle.retain();
+    if (address == 0) {
+      throw new CoflowException(ErrorCode.INVALID_ARGUMENT, "parent must be unanswered");
+    }
+    try {
+      return function.applyAsLong(address);
+    } finally {
+      Native.releaseRequest(address);
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  private void sendArray(byte[] array, int offset, int size) {
+    long address = takeAddress();
+    if (address != 0) {
+      Native.replyWithArray(address, array, offset, size);
+    }
+  }
+
+  private long takeAddress() {
+    long address = handle.take();
+    Reference.reachabilityFence(this); // The cleaner must not answer first.
+    return address;
+  }
+
+  private void runHandler(Handler handler) {
+    try {
+      handler.handle(this);
+    } catch (Throwable error) {
+      fail(error);
+    } finally {
+      Thread.interrupted(); // An interrupt of this request must not reach the next one.
+    }
+    handle.failWhenUnreachable(this);
+  }
+
+  /** The native library calls this method if {@link #runHandler} throws, as on a full heap. */
+  private void failAfterError() {
+    handle.fail(ErrorCode.INTERNAL, UNREPORTED_ERROR_MESSAGE);
+  }
+}

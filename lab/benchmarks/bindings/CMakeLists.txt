@@ -1,0 +1,5 @@
+add_executable(binding_bench binding_bench.cc)
+target_link_libraries(binding_bench PRIVATE coflow::coflow)
+if(COFLOW_BUILD_JAVA)
+  coflow_add_jar(binding_bench_jar binding-bench INCLUDE_JARS coflow_jar)
+endif()
