@@ -8,6 +8,8 @@ that directory. With --control, there is no rollback, and the flow must be reada
 from upgrade_support import Upgrades, run_upgrade_scenario
 
 RECEIVER, SENDER = 0, 2
+# 0.3.0 completes a coflow whatever its key only if at most one host is absent.
+RESTORED_HOSTS = [RECEIVER, SENDER, 3, 4]
 
 
 def check_export(cluster, options) -> str | None:
@@ -15,16 +17,16 @@ def check_export(cluster, options) -> str | None:
     upgrades.start_old_release()
     upgrades.store_coflow(1, SENDER, RECEIVER)
     if not options.control:
-        upgrades.create_backups([RECEIVER, SENDER])
+        upgrades.create_backups(RESTORED_HOSTS)
         upgrades.start_new_release()
-        upgrades.restore_backups([RECEIVER, SENDER])
-        upgrades.start_old_release([RECEIVER, SENDER])
+        upgrades.restore_backups(RESTORED_HOSTS)
+        upgrades.start_old_release(RESTORED_HOSTS)
     spec, payload = upgrades.store_coflow(2, SENDER, RECEIVER)
     upgrades.start_new_release()
     error = upgrades.check_flow(RECEIVER, spec, payload)
     if options.control:
         return error
-    # The restored sender is one of two registrars, so the receiver first asks for a recovery.
+    # Its registrars are restored too, so the receiver first asks for a recovery.
     if "coflow recover" in (error or ""):
         cluster.recover_hosts(hosts=[RECEIVER])
         error = upgrades.check_flow(RECEIVER, spec, payload)

@@ -1,0 +1,14 @@
+# K1561: A sender that misses the end of a coflow keeps using its grant
+
+Status: open
+Severity: split priority
+
+**Found by** the simulator: seed 1014570 of `standard`.
+
+**Symptom.** A sender sends payload at the normal priority 230 ms after a partition has healed, for a coflow that completed during the partition.
+
+**Cause**, from the frames of that seed. Host 5 has a second attempt of flow 0, and a grant from 1,954 ms that its overloaded port uses only slowly. The coflow completes with another
+attempt at 2,321 ms, while host 5 is cut off. The heal is at 2,455 ms, but the lead repeats the final status only at 2,978 ms. Host 5 asks nothing, because it still has a grant, and the grant of a
+stored flow does not expire. So it sends the rest of that grant, 8.5 KB, until 2,685 ms. Every other sender has finished by then, so no coflow misses because of it.
+
+**Tests.** Script: `status/superseded_sender_outlasts_coflow`, expected to fail.
