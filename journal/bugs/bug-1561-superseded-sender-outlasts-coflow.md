@@ -3,7 +3,7 @@
 Status: open
 Severity: split priority
 
-**Found by** the simulator: seed 1014570 of `standard`.
+**Found by** the simulator: seed 1014570 of `standard`, at commit 9944feb0.
 
 **Symptom.** A sender sends payload at the normal priority 230 ms after a partition has healed, for a coflow that completed during the partition.
 
@@ -11,4 +11,4 @@ Severity: split priority
 attempt at 2,321 ms, while host 5 is cut off. The heal is at 2,455 ms, but the lead repeats the final status only at 2,978 ms. Host 5 asks nothing, because it still has a grant, and the grant of a
 stored flow does not expire. So it sends the rest of that grant, 8.5 KB, until 2,685 ms. Every other sender has finished by then, so no coflow misses because of it.
 
-**Tests.** Script: `status/superseded_sender_outlasts_coflow`, expected to fail.
+**Tests.** The script `status/superseded_sender_outlasts_coflow` runs `SupersededSenderTest`, and is expected to fail. With a port of 0.2 Mbps, that split lasts 2.4 s.
