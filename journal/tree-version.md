@@ -41,5 +41,25 @@ The price is that a version with more shards than the old one takes all nested g
 I first wanted a registration without a version to answer for any. Then a gather for an unknown version would succeed, and the first deployment of a version beside such registrations could mix them. So the empty version is an ordinary one, and a process that serves all says so with `*`.
 A service that has only the empty version still answers in a tree that has inherited another, since otherwise versions for one service would break the calls to all others.
 
-A tree carries one version, with the service for which it was chosen. That detects a mixture of the empty version and another on that service. If a tree calls two services, and the second has both the empty version and others, a sibling that has not yet learned of any other can still use
-the empty one unnoticed. A list of versions for each service would close that, and was not built.
+## A binding for each service
+
+At first a tree carried one version, and the one service for which it was chosen. A gather that used a service without versions left no trace, so a sibling could use that service's first version unnoticed ([K1450](bugs/bug-1450-first-version-mixes-in-tree.md)).
+The same gap had other forms: a service that lost its versions, a root by host whose service was called again below it, and a choice of the empty version that the next choice overwrote.
+
+| Option | Cost | Why not |
+|---|---|---|
+| No exception: every service of a versioned tree needs that version or `*` | None | Giving one service a version would break its calls to all others |
+| Each reply lists all services that its tree has used | Unbounded | It must fit the first datagram of a reply, at an MTU of 576 |
+| A bounded list, and an error when it is full | 5 bytes for each service in an aggregator's reply | A program of 0.6.0 whose tree calls many services would fail, although it has no versions |
+| **A list of 16, and one binding for all other services** | The same | Chosen |
+
+A binding says whether the tree uses a service with its version or without one. Bindings are only ever added, so two subtrees are consistent exactly if their states merge. When the list overflows, its more common binding becomes that of all other services,
+and those entries are dropped. That is stricter than the list was, so it can fail a gather, but cannot mix. A tree without versions never notices it.
+
+Requests leave the list out until a reply has contradicted it, so they are no larger than before. Only a call with nested gathers reports.
+
+Where no root compares the siblings, they may not use the exception: below a nested gather that names another version, and where the node does not find the parent.
+
+The `shards` campaign now runs random trees over services that keep changing their versions. If a use without a version is not recorded, all of 60 seeds find a mixed tree. With the bindings, none of 300 does.
+
+**What remains.** A later phase passes only the name of the version, so it can use the first version of a service that had none in the earlier phase. An aggregator of 0.6.0 reports nothing, and is recognized only by its siblings' reports.

@@ -1,6 +1,6 @@
 # K1450: A service's first version can be mixed with its unversioned replies in one tree
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** reading [the design](../tree-version.md#services-without-versions), before its release, and reproduced on real daemons.
@@ -11,11 +11,6 @@ One sibling uses the registrations without a version, and another those of `v1`.
 **Cause** A service that has no versions answers in any tree, so that versioning one service does not break the calls to all others. But `TreeVersion` holds one version, so it cannot record that a gather
 used that exception. `ChooseVersion` has the exception for gathers by id, and `ShardResolver::JoinTreeByHost` for gathers by host.
 
-**Options** Neither has been built.
+**Fix** A tree binds each service that it calls to its version or to none, and a reply reports those bindings. The parent repeats a call whose report contradicts a sibling's; see [the design](../tree-version.md#a-binding-for-each-service).
 
-- A reply reports the keys of the services that its tree has used with the version, and without one. The parent repeats a call whose report contradicts a sibling's, as it does today for one service.
-- Remove the exception. Every unversioned service in a versioned tree would then have to register `kAnyVersion`, and its callers would fail until it did.
-
-**Workaround** Give a service a version from its first deployment.
-
-**Tests** `tests/reproductions/operations/first_version_mixes_in_tree.py` is expected to fail.
+**Tests** `tests/reproductions/operations/first_version_mixes_in_tree.py`, `TreeVersionTest`, `TreeVersionStateTest`, and the check `shards/mixed-tree` of the `shards` campaign.

@@ -7,6 +7,7 @@
 
 #include "sim/frame_format.h"
 #include "sim/shard_fleet.h"
+#include "sim/version_tree_job.h"
 
 namespace coflow {
 namespace {
@@ -75,14 +76,16 @@ class ShardRun final : private SimulatedJob, private EventSink {
     cluster_.RunFor(1s);
     const std::vector<Fault> faults = report_.seed % 4 == 0 ? std::vector<Fault>() : DrawFaults();
     report_.fault_count = faults.size();
-    const SimulatedFaultInjector injector(cluster_, faults, *this, {&fleet_, this});
+    const SimulatedFaultInjector injector(cluster_, faults, *this, {&fleet_, &trees_, this});
     replay_share_ = faults.empty() ? 0 : sampler_.DrawLogUniform(0.001, 0.1);
     fleet_.StartChanges(cluster_.GetTime() + kShardQueryPeriod);
-    RunQueries(kShardQueryPeriod / kShardQueryInterval, /*must_succeed=*/faults.empty());
+    RunQueries(kShardQueryPeriod / kShardQueryInterval, /*must_succeed=*/faults.empty(),
+               /*changes_tree_versions=*/true);
+    trees_.SettleVersions();
     replay_share_ = 0;
     cluster_.RunUntil([&] { return !fleet_.IsChanging(); }, 10min);
     cluster_.RunFor(kShardRecoveryTime);
-    RunQueries(kRecoveryQueryCount, /*must_succeed=*/true);
+    RunQueries(kRecoveryQueryCount, /*must_succeed=*/true, /*changes_tree_versions=*/false);
     cluster_.RunFor(3 * kShardQueryTimeout);
     if (const uint64_t count = cluster_.SumMetrics().running_gathers; count != 0)
       report_.violations.Add("leak", fmt::format("{} gathers have not ended", count));
@@ -173,9 +176,11 @@ class ShardRun final : private SimulatedJob, private EventSink {
     });
   }
 
-  void RunQueries(int count, bool must_succeed) {
+  void RunQueries(int count, bool must_succeed, bool changes_tree_versions) {
     for (; count > 0; --count) {
       StartQuery(DrawHost(), must_succeed);
+      if (changes_tree_versions && count % 4 == 0) trees_.ChangeVersion();
+      if (count % 2 == 0) trees_.StartQuery(/*must_succeed=*/!changes_tree_versions);
       cluster_.RunFor(kShardQueryInterval);
     }
   }
@@ -308,6 +313,7 @@ class ShardRun final : private SimulatedJob, private EventSink {
   SimulatedCluster cluster_;
   const std::vector<uint64_t> shard_ids_;
   ShardFleet fleet_;
+  VersionTreeJob trees_{cluster_, report_.violations};
   const size_t partition_count_ = 2 + sampler_.DrawIndex(4);
   const std::string aggregator_version_ = sampler_.DrawIndex(2) == 0 ? kAnyVersion : "";
   std::vector<HostId> aggregator_hosts_;  // Those of partition i are at i modulo the count.

@@ -199,7 +199,7 @@ inline void InheritPriority(const ServiceCall& parent, GatherRequest& request) {
   request.shedding_rank = parent.shedding_rank;
   request.is_hedge = parent.is_hedge;
   request.parent_call_id = parent.call_id;
-  request.tree_version.version = parent.version;
+  request.tree_version = TreeVersion(parent.version);
 }
 
 // The caller no longer needs the answer to an unanswered call. The core also sends this at the

@@ -1,47 +1,83 @@
 // The version that a gather and all gathers nested in it use; see journal/tree-version.md.
 #pragma once
 
+#include <array>
+#include <span>
+
 #include "base/codec.h"
 #include "coflow/gather.h"
 
 namespace coflow {
 
-// Undecided by default. An empty `version` is the choice of the registrations that have none, and
-// binds only the gathers of `service`. Any other binds every service that has versions.
-struct TreeVersion {
-  static constexpr uint64_t kEveryService = ~uint64_t{0};
+// Which registrations of a service a tree uses. Those of kAnyVersion answer for both kinds.
+enum class VersionBinding : uint8_t {
+  kNone,         // The tree has not called the service.
+  kUnversioned,  // Those without a version.
+  kVersioned,    // Those of the tree's version.
+};
 
-  [[nodiscard]] bool IsDecided() const { return service != 0 || !version.empty(); }
-  [[nodiscard]] bool BindsService(uint64_t key) const {
-    return service == kEveryService || (service == key && key != 0);
-  }
-  // Unless a version has been chosen, restricts the tree to the registrations that have none.
+// A tree has at most one version, and binds each service to that version or to none. Both only ever
+// go from undecided to decided, so a reply is consistent with all others if their states merge.
+class TreeVersion {
+ public:
+  // With more, the tree binds all unlisted services in the way that is most common in the list.
+  static constexpr size_t kMaxServiceCount = 16;
+
+  TreeVersion() = default;
+  explicit TreeVersion(std::string version) : version_(std::move(version)) {}
+
+  // Empty if the tree has none.
+  [[nodiscard]] const std::string& GetVersion() const { return version_; }
+  [[nodiscard]] bool IsDecided() const { return *this != TreeVersion(); }
+  // `service` is the key of a service without its version. Only 31 bits of it count. Two services
+  // with the same bits share a binding, which can fail a gather, but cannot mix versions.
+  [[nodiscard]] VersionBinding GetBinding(uint64_t service) const;
+  [[nodiscard]] VersionBinding GetDefaultBinding() const { return default_binding_; }
+  // As an encoded optional.
+  [[nodiscard]] size_t GetMaxEncodedSize() const { return 4 + version_.size() + 5 * entry_count_; }
+
+  // Binds the services that have no binding yet.
+  void BindOtherServices(VersionBinding binding);
+  // For a tree whose uses of versions no root compares with those of its siblings. All of them must
+  // come to the same result, whatever their directories say.
   void ForbidChoice() {
-    if (version.empty()) service = kEveryService;
+    BindOtherServices(version_.empty() ? VersionBinding::kUnversioned : VersionBinding::kVersioned);
   }
-  // Adds what another gather of the tree has used. Returns false, and changes nothing, if one query
-  // must not use both.
-  bool TryMerge(const TreeVersion& other) {
-    if (!other.IsDecided()) return true;
-    if (version != other.version &&
-        (BindsService(other.service) || (!version.empty() && !other.version.empty()))) {
-      return false;
-    }
-    if (version.empty() && service != kEveryService) *this = other;
-    return true;
-  }
+  // These add a use of `version` of `service`, or all uses of `other`. They return false, and
+  // change nothing, if one tree must not have both.
+  bool TryBind(uint64_t service, const std::string& version);
+  bool TryMerge(const TreeVersion& other);
+
   bool operator==(const TreeVersion&) const = default;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{service}, version);
-    codec.Require(version.size() <= kMaxVersionBytes);
+    codec(version_, default_binding_, entry_count_);
+    for (size_t index = 0; index < std::min<size_t>(entry_count_, kMaxServiceCount); ++index)
+      codec(entries_[index]);
+    if constexpr (Codec::kIsDecoder) codec.Require(IsValid());
   }
 
-  uint64_t service = 0;  // The key of the service for which it was chosen, if that is known.
-  std::string version;
-};
+ private:
+  // The key of a service, whose lowest bit is replaced by whether it is versioned.
+  using Entry = uint32_t;
 
-inline constexpr size_t kMaxTreeVersionBytes = 10 + kMaxVersionBytes;  // As an encoded optional.
+  static VersionBinding GetEntryBinding(Entry entry) {
+    return (entry & 1) != 0 ? VersionBinding::kVersioned : VersionBinding::kUnversioned;
+  }
+  [[nodiscard]] std::span<const Entry> GetEntries() const {
+    return std::span(entries_).first(entry_count_);
+  }
+  // Leaves out those that have the default binding. The rest must fit.
+  void SetEntries(std::span<const Entry> entries);
+  [[nodiscard]] bool IsValid() const;
+  // Whether `other` can hold the version and each entry of this one.
+  [[nodiscard]] bool IsAllowedBy(const TreeVersion& other) const;
+
+  std::string version_;
+  VersionBinding default_binding_ = VersionBinding::kNone;  // Of the services without an entry.
+  uint8_t entry_count_ = 0;
+  std::array<Entry, kMaxServiceCount> entries_{};  // Sorted, and followed by zeros.
+};
 
 }  // namespace coflow

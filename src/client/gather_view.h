@@ -23,7 +23,7 @@ class GatherView {
   bool AcceptResult(const ShardResult& result);
   // Call it before the results of `progress`.
   void RecordVersion(const GatherProgress& progress) {
-    if (progress.versions) version_ = progress.versions->tree_version.version;
+    if (progress.versions) version_ = progress.versions->tree_version.GetVersion();
   }
 
   // Each of the following returns the update that the observer must see, if there is one.

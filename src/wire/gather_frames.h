@@ -131,7 +131,7 @@ struct RequestBody {
   uint8_t failover_count = 0;
   Addressing addressing = Addressing::kByHost;
   std::string version;
-  std::optional<TreeVersion> tree_version;  // Absent if it is undecided, or implied by `version`.
+  std::optional<TreeVersion> tree_version;  // See RequestWriter::NeedsTreeVersion.
   Bytes payload;
 
   template <typename Codec>

@@ -32,6 +32,17 @@ class TreeVersionTest : public ShardIdTest {
     }
     cluster->RunFor(2s);
   }
+  // `host` gets the frames of gathers, but no record of the directory.
+  void FreezeDirectory(HostId host) {
+    cluster->GetFabric().SetFilter([host](const SimulatedDatagram& datagram) {
+      bool has_gather_frame = false;
+      DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+        has_gather_frame |=
+            std::is_same_v<Message, RequestFrame> || std::is_same_v<Message, ReplyFrame>;
+      });
+      return datagram.destination != host || has_gather_frame;
+    });
+  }
   static GatherRequest MakeRootRequest(std::optional<std::string> version = std::nullopt) {
     GatherRequest request = MakeRequest({0, 1}, std::move(version));
     request.service = "aggregate";
@@ -72,15 +83,7 @@ TEST_F(TreeVersionTest, ASiblingWithAnotherDirectoryIsAskedAgain) {
     Process& old_process = Register(kShardHost, {.shard_ids = {0, 1}, .version = old_version});
     Process& new_process = Register(4, {.shard_ids = {0, 1}, .version = "v2", .weight = 0});
     StartAggregators("");
-    // Host 2 gets the frames of gathers, but no record of the directory.
-    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
-      bool has_gather_frame = false;
-      DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
-        has_gather_frame |=
-            std::is_same_v<Message, RequestFrame> || std::is_same_v<Message, ReplyFrame>;
-      });
-      return datagram.destination != 2 || has_gather_frame;
-    });
+    FreezeDirectory(2);
     ASSERT_TRUE(Update(new_process, {.weight = 100}));
     ASSERT_TRUE(Update(old_process, {.weight = 0}));
     CountVersions(5);
@@ -134,6 +137,80 @@ TEST_F(TreeVersionTest, AServiceWithoutVersionsAnswersInATreeThatHasOne) {
   const Observation& seen = RunGather(MakeRootRequest());
   EXPECT_EQ(GetText(seen.results.at(1)), "1@");
   EXPECT_EQ(seen.updates.back().version, "v2");
+}
+
+// K1450. Host 2 does not learn of the version, and its aggregator replies first or last.
+TEST_F(TreeVersionTest, TheFirstVersionOfAServiceIsNotMixedWithItsUnversionedReplies) {
+  for (const bool is_outdated_reply_first : {true, false}) {
+    SetUp();
+    Process& unversioned = Register(kShardHost, {.shard_ids = {0, 1}});
+    StartAggregators("v1");
+    FreezeDirectory(2);
+    Process& versioned = Register(4, {.shard_ids = {0, 1}, .version = "v1"});
+    (is_outdated_reply_first ? versioned : unversioned).handler_time = 5ms;
+    const Observation& seen = RunGather(MakeRootRequest());
+    EXPECT_EQ(GetText(seen.results.at(0)), is_outdated_reply_first ? "0@" : "0@v1");
+    EXPECT_THAT(GetText(seen.results.at(1)),
+                testing::StartsWith(is_outdated_reply_first ? "1@" : "no host serves version"));
+    EXPECT_EQ(GetLeadMetrics().version_conflicts, 1);
+  }
+}
+
+TEST_F(TreeVersionTest, AGatherThatNamesTheVersionOfItsTreeBelongsToIt) {
+  Register(kShardHost, {.shard_ids = {0, 1}});
+  StartAggregators("v1");
+  FreezeDirectory(2);
+  Register(4, {.shard_ids = {0, 1}, .version = "v1"}).handler_time = 5ms;
+  change_request = [](uint64_t id, GatherRequest& request) {
+    if (id == 0) request.version = "v1";
+  };
+  const Observation& seen = RunGather(MakeRootRequest());
+  EXPECT_THAT(GetText(seen.results.at(0)), testing::HasSubstr("without a version"));
+  EXPECT_EQ(GetText(seen.results.at(1)), "1@");
+}
+
+TEST_F(TreeVersionTest, AGatherWhoseParentIsUnknownNeedsTheVersionOfItsParent) {
+  Register(kShardHost, {.shard_ids = {0, 1}});
+  StartAggregators("v1");
+  change_request = [](uint64_t /*id*/, GatherRequest& request) { request.parent_call_id += 1000; };
+  EXPECT_THAT(GetText(RunGather(MakeRootRequest()).results.at(0)),
+              testing::HasSubstr("no host serves version \"v1\""));
+}
+
+// However the uses are divided among two subtrees, and whether or not their lists overflow.
+TEST(TreeVersionStateTest, NoAcceptedUseContradictsAnother) {
+  std::mt19937_64 random(1450);
+  for (int run = 0; run < 2000; ++run) {
+    std::array<TreeVersion, 2> trees;
+    std::array<std::map<uint64_t, std::string>, 2> uses;
+    const uint64_t service_count = 1 + random() % 200;
+    const uint64_t versioned_percent = random() % 101;
+    for (uint64_t count = random() % 60; count > 0; --count) {
+      const size_t index = random() % 2;
+      const uint64_t service = 2 * (random() % service_count);
+      const std::string version = random() % 100 >= versioned_percent ? ""
+                                  : random() % 50 == 0                ? "b"
+                                                                      : "a";
+      if (!trees[index].TryBind(service, version)) continue;
+      ASSERT_EQ(uses[index].emplace(service, version).first->second, version);
+    }
+    if (!trees[0].TryMerge(trees[1])) continue;
+    for (const auto& [service, version] : uses[1])
+      ASSERT_EQ(uses[0].emplace(service, version).first->second, version);
+    for (const auto& [service, version] : uses[0]) {
+      ASSERT_EQ(trees[0].GetBinding(service),
+                version.empty() ? VersionBinding::kUnversioned : VersionBinding::kVersioned);
+      ASSERT_TRUE(version.empty() || version == trees[0].GetVersion());
+    }
+    std::vector<std::byte> bytes;
+    Encoder encoder(bytes);
+    encoder(std::optional(trees[0]));
+    ASSERT_LE(bytes.size(), trees[0].GetMaxEncodedSize());
+    std::optional<TreeVersion> decoded;
+    Decoder decoder(bytes);
+    decoder(decoded);
+    ASSERT_TRUE(decoder.IsValid() && decoded == trees[0]);
+  }
 }
 
 }  // namespace

@@ -496,4 +496,15 @@ MUTANTS = [
         "shards/wrong-version",
         [("core/gather/gather.cc", "if (tree_version_->TryMerge(version))", r"\g<0> {} if (true)")],
     ),
+    Mutant(
+        "bind-no-unversioned-service",
+        "shards/mixed-tree",
+        [
+            (
+                "core/gather/version_chooser.cc",
+                "*version == kAnyVersion",
+                r"\g<0> || version->empty()",
+            )
+        ],
+    ),
 ]

@@ -121,8 +121,9 @@ struct Call {
   // Shared with the gathers that are nested in the call. Null until one starts, unless the lead has
   // sent a version.
   std::shared_ptr<TreeVersion> tree_version;
-  uint32_t service_hash = 0;  // See HashServiceName.
-  uint64_t call_id = 0;       // See ServiceCall.
+  bool has_nested_gathers = false;  // Its reply then reports `tree_version`.
+  uint32_t service_hash = 0;        // See HashServiceName.
+  uint64_t call_id = 0;             // See ServiceCall.
   Duration timeout{};
   HandlerCost cost;
   // The calls of this tier that its root gather is expected to have. Victims are ranked by it.

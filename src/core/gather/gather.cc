@@ -83,6 +83,8 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
                history_->GetHandlerTime(), ack_delay_),
       cost_(request_, table_.GetSize()),
       timer_(services_.timers, [this] { HandleTimeout(); }) {
+  // A repetition would come to the same state by itself.
+  if (!request_.IsById() && tree_version_->GetVersion().empty()) reported_version_ = *tree_version_;
   writer_.SetCost(cost_.Get());
   writer_.SetDelays(resources.model.delays, ack_delay_);
   resources.model.retry_budget.AddRequests(table_.GetSize());
@@ -276,14 +278,16 @@ bool Gather::RunsEarlierRelease(HostId host) const {
 
 bool Gather::AcceptVersion(Shard& shard, HostId peer, const TreeVersion& version) {
   // The nested gathers of a host of 0.6.0 use the registrations without a version, and do not say
-  // so.
-  if (tree_version_->version.empty() && !version.version.empty() &&
+  // so. Only the replies of its siblings show that it has any.
+  if (TreeVersion merged = *tree_version_;
+      merged.TryMerge(version) && merged != *tree_version_ &&
       table_.HasReplica([this](HostId host) { return RunsEarlierRelease(host); })) {
-    tree_version_->ForbidChoice();
+    tree_version_->BindOtherServices(VersionBinding::kUnversioned);
   }
   if (tree_version_->TryMerge(version)) return true;
   if (peer != shard.host || shard.receiver) return false;
   ++services_.metrics.version_conflicts;
+  writer_.RecordVersionConflict();
   shard.needs_body = true;
   shard.EndSilence();
   scheduler_.QueueRetry(shard);
@@ -709,10 +713,7 @@ bool Gather::Poll() {
 }
 
 void Gather::ReportVersions() {
-  if (!request_.reports_versions || (!request_.IsById() && !tree_version_->IsDecided()) ||
-      reported_version_ == *tree_version_) {
-    return;
-  }
+  if (!request_.reports_versions || reported_version_ == *tree_version_) return;
   reported_version_ = *tree_version_;
   progress_.versions = {request_.served_version.value_or(""), *tree_version_};
 }

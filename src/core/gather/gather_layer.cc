@@ -23,6 +23,7 @@ std::shared_ptr<TreeVersion> GatherLayer::ShareTreeVersion(ClientId client, uint
   if (request.parent_call_id == 0) return std::make_shared<TreeVersion>(request.tree_version);
   Call* parent = server_.FindRunningCall(client, request.parent_call_id);
   if (parent == nullptr) parent = server_.FindRunningCallOfUser(uid, request.parent_call_id);
+  if (parent != nullptr) parent->has_nested_gathers = true;
   if (parent != nullptr && parent->tree_version) return parent->tree_version;
   auto version = std::make_shared<TreeVersion>(request.tree_version);
   if (parent != nullptr) parent->tree_version = version;

@@ -57,14 +57,15 @@ RequestRouter::RequestRouter(Ports& ports, MessageSender& sender)
 size_t RequestRouter::GetMaxInlineSize(HostId peer, const RequestBody& body,
                                        const TargetList& targets) const {
   size_t size = kMaxRequestHeaderBytes + GetNameSize(body);
-  if (body.tree_version) size += 1 + kMaxTreeVersionBytes;
+  if (body.tree_version) size += body.tree_version->GetMaxEncodedSize();
   for (const CallTarget& target : targets) size += GetTargetSize(body, target.shard_id);
   return ports_.GetTransmitter().GetMaxPlaintextSize(peer) - size;
 }
 
-size_t RequestRouter::GetMaxTargetCount(const RequestBody& body, uint64_t max_shard_id) {
+size_t RequestRouter::GetMaxTargetCount(const RequestBody& body, size_t tree_version_size,
+                                        uint64_t max_shard_id) {
   const size_t room =
-      kMinPlaintextBytes - kMaxRequestHeaderBytes - GetNameSize(body) - 1 - kMaxTreeVersionBytes;
+      kMinPlaintextBytes - kMaxRequestHeaderBytes - GetNameSize(body) - tree_version_size;
   return std::min(room / GetTargetSize(body, max_shard_id), kMaxTargetCount);
 }
 

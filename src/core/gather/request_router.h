@@ -86,7 +86,8 @@ class RequestRouter {
   [[nodiscard]] size_t GetMaxInlineSize(HostId peer, const RequestBody& body,
                                         const TargetList& targets) const;
   // How many targets a frame with `body` can have on any path.
-  static size_t GetMaxTargetCount(const RequestBody& body, uint64_t max_shard_id);
+  static size_t GetMaxTargetCount(const RequestBody& body, size_t tree_version_size,
+                                  uint64_t max_shard_id);
 
  private:
   using DownloadId = std::pair<CoflowKey, FlowId>;

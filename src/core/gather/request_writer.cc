@@ -39,8 +39,8 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
                           : request.version ? Addressing::kByHostAndVersion
                                             : Addressing::kByHost,
             .version = request.served_version.value_or("")} {
-  max_target_count_ = RequestRouter::GetMaxTargetCount(
-      body_, request.IsById() ? std::ranges::max(request.shard_ids) : 0);
+  if (request.IsById()) max_shard_id_ = std::ranges::max(request.shard_ids);
+  UpdateMaxTargetCount();
   const uint32_t shard_count = table.GetSize();
   uint64_t upload_size = 0;
   for (const PayloadRef& payload : request.requests) {
@@ -66,7 +66,7 @@ void RequestWriter::SetDelays(const DelayModel& delays, Duration ack_delay) {
 }
 
 size_t RequestWriter::CountGroup(std::span<const CallTarget> targets, size_t group_size) const {
-  size_t count = std::min(targets.size(), group_size);
+  size_t count = std::min({targets.size(), group_size, max_target_count_});
   for (size_t index = 0; index < count && count > 1; ++index) {
     if (selector_.NeedsDirectFrames(targets[index].host)) count = std::max<size_t>(index, 1);
   }
@@ -102,6 +102,19 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
           .is_hedge = is_hedge_};
 }
 
+// The replies are checked in any case. So the bindings of single services, which nested gathers
+// nearly always repeat by themselves, are left out until one has not.
+bool RequestWriter::NeedsTreeVersion() const {
+  const std::string& version = tree_version_.GetVersion();
+  return has_version_conflict_ || tree_version_.GetDefaultBinding() != VersionBinding::kNone ||
+         (!version.empty() && (body_.addressing != Addressing::kById || version != body_.version));
+}
+
+void RequestWriter::UpdateMaxTargetCount() {
+  max_target_count_ = RequestRouter::GetMaxTargetCount(
+      body_, NeedsTreeVersion() ? tree_version_.GetMaxEncodedSize() : 0, max_shard_id_);
+}
+
 RequestBody& RequestWriter::AddBody(RequestFrame& frame) const {
   RequestBody& body = frame.body.emplace(body_);
   body.payload = GetPayload(frame.targets.front().shard_index)->GetResidentBytes();
@@ -109,10 +122,7 @@ RequestBody& RequestWriter::AddBody(RequestFrame& frame) const {
     for (CallTarget& target : frame.targets)
       target.shard_id = request_.shard_ids[target.shard_index];
   }
-  const bool is_implied =
-      body.addressing == Addressing::kById && tree_version_.version == body.version &&
-      (!body.version.empty() || tree_version_.service == table_.GetServiceKey());
-  if (!is_implied && tree_version_.IsDecided()) body.tree_version = tree_version_;
+  if (NeedsTreeVersion()) body.tree_version = tree_version_;
   for (size_t index = 0; table_.HasReplicas() && index < frame.targets.size(); ++index) {
     const Shard& shard = table_.GetShards()[frame.targets[index].shard_index];
     body.declinable_targets |= uint64_t{table_.IsDeclinable(shard)} << index;
@@ -132,6 +142,7 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
   const bool is_shared = !has_body || request_.requests.size() == 1;
   (has_body ? services_.metrics.requests_sent : services_.metrics.grants_sent) += shards.size();
   last_grant_ = grant;
+  UpdateMaxTargetCount();
   const size_t group_size = grant.is_direct && upload_time_ == 0s ? 1 : relay_group_size_;
   targets_.clear();
   for (const Shard* shard : shards) targets_.push_back({shard->host, shard->index});

@@ -36,6 +36,8 @@ class RequestWriter {
   void SetDelays(const DelayModel& delays, Duration ack_delay);
   // Later requests are no hedges. Returns true if the earlier ones were.
   bool ClearHedge() { return std::exchange(is_hedge_, false); }
+  // Later requests carry all that the tree has bound.
+  void RecordVersionConflict() { has_version_conflict_ = true; }
   void SendStatus(std::span<const CallTarget> targets, Status status);
   // `rival_time` is that of the handler that has answered the shard, or 0.
   void SendCancellation(CallTarget target, Duration rival_time, Duration silence);
@@ -56,6 +58,8 @@ class RequestWriter {
   HostId ChooseRelay(const TargetList& targets);
   [[nodiscard]] RequestFrame MakeFrame(const ReplyGrant& grant) const;
   [[nodiscard]] GatherStatusFrame MakeStatusFrame(Status status) const;
+  [[nodiscard]] bool NeedsTreeVersion() const;
+  void UpdateMaxTargetCount();
   RequestBody& AddBody(RequestFrame& frame) const;
   // Returns the host to which it went.
   HostId SendFrame(RequestFrame& frame);
@@ -78,6 +82,8 @@ class RequestWriter {
   const TreeVersion& tree_version_;
   RequestBody body_;  // Without a payload.
   size_t max_target_count_ = kMaxTargetCount;
+  uint64_t max_shard_id_ = 0;
+  bool has_version_conflict_ = false;
   bool is_hedge_ = request_.is_hedge;
   ReplyGrant last_grant_;
   size_t relay_group_size_ = 1;

@@ -22,43 +22,29 @@ bool IsPreferred(const GatherRequest& request, HostId host) {
 }  // namespace
 
 Result<std::shared_ptr<TreeVersion>> ShardResolver::Resolve(
-    GatherRequest& request, std::shared_ptr<TreeVersion> parent_version) {
+    GatherRequest& request, std::shared_ptr<TreeVersion> tree_version) {
+  if (request.version &&
+      (request.version->empty() || *request.version != tree_version->GetVersion())) {
+    tree_version = std::make_shared<TreeVersion>(*request.version);
+    if (request.version->empty() || request.parent_call_id != 0) tree_version->ForbidChoice();
+  }
   const uint32_t owner_uid = request.service_owner_uid.value_or(0);
-  const ServiceKey key = ComputeServiceKey(owner_uid, request.service);
-  std::shared_ptr<TreeVersion> tree_version = std::move(parent_version);
-  if (request.version) {
-    tree_version = std::make_shared<TreeVersion>(
-        TreeVersion{request.version->empty() ? TreeVersion::kEveryService : key, *request.version});
-  }
-  if (!request.IsById()) {
-    if (request.shedding_rank && !request.version) JoinTreeByHost(request, key, *tree_version);
-    request.served_version = request.version;
-    return tree_version;
-  }
+  // A gather by host needs the directory only to learn whether its tree's version concerns it.
+  const bool needs_directory =
+      request.IsById() || (!request.version && !tree_version->GetVersion().empty());
   Result<std::string> version =
-      ChooseVersion(services_, selector_, directory_.FindService(owner_uid, request.service), key,
-                    request, *tree_version);
+      ChooseVersion(services_, selector_,
+                    needs_directory ? directory_.FindService(owner_uid, request.service) : nullptr,
+                    ComputeServiceKey(owner_uid, request.service), request, *tree_version);
   if (!version) return tl::unexpected(std::move(version.error()));
-  if (*version != kAnyVersion) tree_version->TryMerge({key, *version});
-  request.served_version = std::move(*version);
-  ListReplicas(FindVersion(request), request);
-  return tree_version;
-}
-
-void ShardResolver::JoinTreeByHost(GatherRequest& request, ServiceKey key,
-                                   TreeVersion& tree_version) {
-  const ServiceEntry* service =
-      directory_.FindService(request.service_owner_uid.value_or(0), request.service);
-  const bool has_versions =
-      service != nullptr && std::ranges::any_of(service->versions, [](const auto& entry) {
-        return !entry.first.empty() && entry.first != kAnyVersion;
-      });
-  if (!has_versions && !tree_version.BindsService(key)) return;
-  if (tree_version.version.empty()) {
-    tree_version.TryMerge({key, ""});
+  if (request.IsById()) {
+    request.served_version = std::move(*version);
+    ListReplicas(FindVersion(request), request);
   } else {
-    request.version = tree_version.version;
+    if (!version->empty()) request.version = std::move(*version);
+    request.served_version = request.version;
   }
+  return tree_version;
 }
 
 const VersionEntry* ShardResolver::FindVersion(const GatherRequest& request) {

@@ -13,21 +13,18 @@ class ShardResolver {
 
   // Fills in the `served_version` of `request` and, if it is by id, its `shards` and `preferences`.
   // `service_owner_uid` must be set. Returns the version of the gather's tree, which is
-  // `parent_version` unless the caller has named one.
+  // `tree_version` unless the caller has named another.
   //
   // A shard that no host serves gets this host as its replica, which refuses the call. So it takes
   // the path of any other failed shard, which includes AddNewReplicas.
   Result<std::shared_ptr<TreeVersion>> Resolve(GatherRequest& request,
-                                               std::shared_ptr<TreeVersion> parent_version);
+                                               std::shared_ptr<TreeVersion> tree_version);
   // Appends the replicas that the shard has got since Resolve, as far as `replicas` has room.
   void AddNewReplicas(const GatherRequest& request, size_t shard_index, ReplicaList& replicas);
   // Succeeds if the gather is by host, or some host serves the shard.
   Result<> CheckServed(const GatherRequest& request, size_t shard_index);
 
  private:
-  // For a nested gather by host that names no version. If its service has versions, it asks for
-  // that of its tree, or else records that the tree uses the registrations without one.
-  void JoinTreeByHost(GatherRequest& request, ServiceKey key, TreeVersion& tree_version);
   const VersionEntry* FindVersion(const GatherRequest& request);
   std::span<const HostId> FindReplicas(const GatherRequest& request, size_t shard_index);
   void ListReplicas(const VersionEntry* version, GatherRequest& request);

@@ -78,8 +78,16 @@ std::string DrawVersion(NodeServices& services, ReplicaSelector& selector,
   return *candidates.back().first;
 }
 
+// Says why a gather that names no version has no choice.
+const char* ExplainBinding(const TreeVersion& tree_version) {
+  if (tree_version.GetDefaultBinding() == VersionBinding::kNone)
+    return "another gather of its tree has used that version";
+  return "its tree has that version for all services, as it does with a host of 0.6.0, with more "
+         "than 16 services, below a gather that names a version, and if its parent has ended";
+}
+
 auto MakeUnknownVersionError(const ServiceEntry* service, const GatherRequest& request,
-                             std::string_view version) {
+                             std::string_view version, const TreeVersion& tree_version) {
   std::string known;
   if (service != nullptr) {
     size_t count = 0;
@@ -88,34 +96,61 @@ auto MakeUnknownVersionError(const ServiceEntry* service, const GatherRequest& r
       known += fmt::format("{}{:?}", known.empty() ? "" : ", ", name);
     }
   }
-  // See TreeVersion::ForbidChoice.
-  const char* reason = version.empty() && !request.version
-                           ? ", which a nested gather needs if its tree uses that version or has a "
-                             "host of 0.6.0, or if its parent has ended"
-                           : "";
   return MakeError(
       ErrorCode::kNotFound, "no host serves version {:?} of service {:?}{}; {}", version,
-      request.service, reason,
+      request.service,
+      request.version ? ""
+                      : fmt::format(", which is needed because {}", ExplainBinding(tree_version)),
       known.empty() ? "it has no registration with shard ids" : "its versions are " + known);
+}
+
+bool HasVersions(const ServiceEntry* service) {
+  return service != nullptr && std::ranges::any_of(service->versions, [](const auto& entry) {
+           return !entry.first.empty() && entry.first != kAnyVersion;
+         });
+}
+
+// The version that the caller or the tree demands. Absent if the gather is free to choose.
+std::optional<std::string> FindRequiredVersion(const ServiceEntry* service, ServiceKey key,
+                                               const GatherRequest& request,
+                                               const TreeVersion& tree_version) {
+  if (request.version) return request.version;
+  const std::string& version = tree_version.GetVersion();
+  const VersionBinding binding = tree_version.GetBinding(key);
+  if (binding == VersionBinding::kVersioned) return version;
+  if (binding == VersionBinding::kNone && version.empty())
+    return request.IsById() && service != nullptr ? std::nullopt : std::optional(version);
+  // A service without versions takes no part in the tree's, even once it has got one.
+  if (binding != tree_version.GetDefaultBinding()) return "";
+  return HasVersions(service) ? version : "";
 }
 
 }  // namespace
 
 Result<std::string> ChooseVersion(NodeServices& services, ReplicaSelector& selector,
                                   const ServiceEntry* service, ServiceKey key,
-                                  const GatherRequest& request, const TreeVersion& tree_version) {
-  if (request.served_version) return *request.served_version;
-  const std::string& version = tree_version.version;
-  const bool is_bound = tree_version.BindsService(key);
-  if (!is_bound && version.empty())
-    return service == nullptr ? "" : DrawVersion(services, selector, *service, request);
-  if (service != nullptr) {
-    if (service->versions.contains(version)) return version;
-    if (service->versions.contains(kAnyVersion)) return kAnyVersion;
-    // A service that has no versions at all takes no part in the tree's.
-    if (!is_bound && service->versions.rbegin()->first.empty()) return "";
+                                  const GatherRequest& request, TreeVersion& tree_version) {
+  std::optional<std::string> version = request.served_version;
+  if (!version) version = FindRequiredVersion(service, key, request, tree_version);
+  if (!version) {
+    version = DrawVersion(services, selector, *service, request);
+  } else if (request.IsById() && !request.served_version) {
+    if (service == nullptr) {
+      if (request.version || !version->empty())
+        return MakeUnknownVersionError(service, request, *version, tree_version);
+    } else if (!service->versions.contains(*version)) {
+      if (service->versions.contains(kAnyVersion)) return kAnyVersion;
+      return MakeUnknownVersionError(service, request, *version, tree_version);
+    }
   }
-  return MakeUnknownVersionError(service, request, version);
+  if (*version == kAnyVersion || tree_version.TryBind(key, *version)) return std::move(*version);
+  return MakeError(ErrorCode::kConflict,
+                   "a gather of service {:?} needs version {:?}, but its tree may have used that "
+                   "service without a version{}",
+                   request.service, *version,
+                   tree_version.GetDefaultBinding() == VersionBinding::kNone
+                       ? ""
+                       : ", since it has a host of 0.6.0 or more than 16 services");
 }
 
 }  // namespace coflow

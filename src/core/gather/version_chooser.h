@@ -6,12 +6,12 @@
 
 namespace coflow {
 
-// Returns the version whose registrations answer `request`: the caller's, that of `tree_version`,
-// or one that is drawn by weight among those that cover the most shards. Fails if a version is
-// given that no host serves. `service` is null if no host serves any, and `key` is its versionless
-// key.
+// Returns the version whose registrations answer `request`, and records it in `tree_version`. That
+// is the caller's, the one to which the tree binds the service, or else one that is drawn by weight
+// among those that cover the most shards. A gather by id fails if no host serves it. `service` is
+// null if no host serves any, and `key` is its versionless key.
 Result<std::string> ChooseVersion(NodeServices& services, ReplicaSelector& selector,
                                   const ServiceEntry* service, ServiceKey key,
-                                  const GatherRequest& request, const TreeVersion& tree_version);
+                                  const GatherRequest& request, TreeVersion& tree_version);
 
 }  // namespace coflow

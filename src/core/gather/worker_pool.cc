@@ -131,7 +131,7 @@ bool WorkerPool::HasSpareWorker() const {
 
 std::string WorkerPool::GetCallVersion(const Call& call) const {
   if (version_ != kAnyVersion) return version_;
-  return call.tree_version ? call.tree_version->version : "";
+  return call.tree_version ? call.tree_version->GetVersion() : "";
 }
 
 void WorkerPool::Deliver(Call& call, Duration expected_time) {
