@@ -14,7 +14,10 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
-PROBE_WARMUP_S = 3
+from machine_usage import compute_rates, read_counters
+from timelines import extract_phases
+
+WARMUP_S = 3
 # A step starts its processes this long before its first arrival, for the handshakes.
 SETUP_S = {"bare": 2, "probe": 15, "bench": 20}
 CLEANUP_S = {"bare": 2, "probe": 3, "bench": 10}
@@ -72,21 +75,14 @@ def build_command(step: Step, start_s: float, options: argparse.Namespace) -> li
         f"index={machines.index(options.machine)}",
         f"hosts={len(hosts) // len(machines)}",
         f"start_s={start_s}",
-        f"warmup_s={PROBE_WARMUP_S}",
-        f"duration_s={step.duration_s - PROBE_WARMUP_S}",
+        f"warmup_s={WARMUP_S}",
+        f"duration_s={step.duration_s - WARMUP_S}",
         *step.arguments,
     ]
     if step.kind == "bare":
         return [str(programs / "fan_in_probe"), ",".join(machines), *shared_arguments]
     program = str(programs / "gather_probe")
     return [program, str(options.cluster), f"machines={len(machines)}", *shared_arguments]
-
-
-def read_cpu_seconds() -> dict[str, float]:
-    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    user, nice, system, _, _, interrupt, soft_interrupt, stolen = ticks
-    busy = user + nice + system + interrupt + soft_interrupt
-    return {"busy": busy / os.sysconf("SC_CLK_TCK"), "stolen": stolen / os.sysconf("SC_CLK_TCK")}
 
 
 def sleep_until(time_s: float) -> None:
@@ -103,14 +99,14 @@ def run_step(step: Step, start_s: float, options: argparse.Namespace) -> None:
             stderr=log,
             env={**os.environ, "LD_LIBRARY_PATH": library_path},
         )
-    sleep_until(start_s)
-    initial_cpu_s, initial_time_s = read_cpu_seconds(), time.time()
+    sleep_until(start_s + WARMUP_S / 2)
+    initial_counters = read_counters()
     sleep_until(start_s + step.duration_s)
-    usage = {
-        name: (seconds - initial_cpu_s[name]) / (time.time() - initial_time_s)
-        for name, seconds in read_cpu_seconds().items()
-    }
+    usage = compute_rates(initial_counters, read_counters())
     Path(f"{stem}.usage").write_text(json.dumps({**usage, "exit_status": process.wait()}))
+    if "timelines=1" in step.arguments:
+        phases = json.dumps(extract_phases(Path(f"{stem}.json")))
+        Path(f"{stem}.phases.gz").write_bytes(gzip.compress(phases.encode()))
     if (record_path := Path(f"{stem}.record")).exists():
         Path(f"{stem}.record.gz").write_bytes(gzip.compress(record_path.read_bytes()))
         record_path.unlink()

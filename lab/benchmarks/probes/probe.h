@@ -2,8 +2,10 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <chrono>
 #include <cmath>
 #include <cstdint>
@@ -13,6 +15,8 @@
 #include <random>
 #include <span>
 #include <string>
+#include <string_view>
+#include <system_error>
 
 namespace probe {
 
@@ -43,6 +47,11 @@ inline uint32_t DrawShardCount(std::mt19937_64& random, uint32_t host_count) {
 }
 inline double DrawTotalBytes(std::mt19937_64& random) {
   return 5e4 * std::pow(100, std::uniform_real_distribution<>()(random));
+}
+
+inline void WriteOutput(std::string_view text) {
+  if (write(STDOUT_FILENO, text.data(), text.size()) < 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
 }
 
 inline double GetUnixSeconds() {
