@@ -63,4 +63,5 @@ for which a Ping waited in its responder's socket is taken off the round trip.
 What remains is a lead whose clock runs fast while all its frames are delayed. That hides as much delay as the clock gains,
 which is 50 ms in 250 s without slewing. After that long a silence the offset is discarded.
 
-A reply's grant has since been [extended to 180 ms](needless-shedding.md#the-second-round-trip).
+A reply's grant has since been [extended](needless-shedding.md#the-second-round-trip), first to 180 ms. That forgot that a sender's clock may be 10% slow, and that a fast lead clock hides the 10 ms of the path.
+The worst split was then 210 ms, and runs on 250 machines had four of 202 to 215 ms. The bound is `lifetime / 0.9 + 10 ms`, so the grant now lasts 160 ms, which leaves 12 ms for a stall between the check and the send. `PrioritySplitTest` covers it.

@@ -67,7 +67,6 @@ These come from reading the code, and have no test yet.
 
 - **On 2,000 quiet hosts with three replicas, coflow misses 0.8 to 1.2 times as many gathers as bare UDP,** against a target of 0.5. One replica is within 5 points there.
   On a noisy cluster it was 45 to 55 points below bare UDP before the grant of a reply was lengthened, and has not been measured on one since; see [the runs](search-on-machines.md).
-- **That grant of 180 ms leaves P3 a margin of 20 ms.** One run on 250 machines had two splits of 202 and 204 ms among 190,000 gathers, with clocks that were accurate to 9 ms.
 - In the simulator's model of slow wake-ups, one replica has 41% on time against about 50% for bare UDP. Second grants for large replies cost 3 of those points; see [needless-shedding.md](needless-shedding.md).
 - A slow host's first large gather still blocks the calls of other leads, as does every one while over a tenth of the hosts are late. Reading requests before replies would end that.
 - A noisy fleet at ten times its load needs 1 to 1.5 s to start shedding, in the simulator. The leads of stored coflows still share their evidence against a host, so a slow one can get those shed needlessly.

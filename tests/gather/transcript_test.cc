@@ -270,7 +270,7 @@ TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
 TEST_F(SenderTranscriptTest, GrantOfAReplyOutlastsASlowHostsDelay) {
   transcript.RunFor(5s);
   const RequestFrame request = MakeRequest();
-  transcript.RunFor(170ms);
+  transcript.RunFor(150ms);
   transcript.Feed(2, request);
   Answer(0, 500);
   EXPECT_THAT(ListSentSizes(), ElementsAre(500));
@@ -396,7 +396,7 @@ TEST_F(SenderTranscriptTest, GrowingDelayOfGrantsDoesNotExtendThem) {
     transcript.Feed(kLead, GrantFrame{.key = request.gather.GetKey(),
                                       .range = {offset, offset + 1000},
                                       .time_left = deadline - issue_time});
-    EXPECT_EQ(transcript.ListFrames<DataFrame>(kLead).empty(), delay > 180ms) << delay / 1ms;
+    EXPECT_EQ(transcript.ListFrames<DataFrame>(kLead).empty(), delay > 160ms) << delay / 1ms;
   }
 }
 

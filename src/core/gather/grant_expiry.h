@@ -27,11 +27,14 @@ inline Time ComputeGrantExpiry(Ports& ports, HostId lead, BootId lead_boot_id, T
 }
 
 // A slow host that finds the grant of its reply expired pays its delay twice, so that grant lasts
-// twice as long. But the caller's library can demote a gather 100 ms before its deadline without
-// telling the lead, so it still ends within one lifetime of the deadline. `time_left` is that of
-// the gather when the grant was issued.
+// longer. On a clock that is 10% slow, and with kMaxPriorityRtt, it takes 188 of P3's 200 ms.
+inline constexpr Duration kReplyGrantLifetime = 160ms;
+
+// The caller's library can demote a gather 100 ms before its deadline without telling the lead, so
+// the grant of a reply still ends within kGrantLifetime of the deadline. `time_left` is that of the
+// gather when the grant was issued.
 inline Time ExtendReplyGrant(Time expiry, Duration time_left) {
-  return expiry + std::clamp(time_left, Duration::zero(), kGrantLifetime);
+  return expiry + std::clamp(time_left, Duration::zero(), kReplyGrantLifetime - kGrantLifetime);
 }
 
 }  // namespace coflow
