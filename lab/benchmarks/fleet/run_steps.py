@@ -11,6 +11,7 @@ import shutil
 import subprocess
 import time
 import tomllib
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -52,6 +53,11 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def count_hosts_by_machine(cluster_path: Path) -> Counter[str]:
+    hosts = tomllib.loads(cluster_path.read_text())["hosts"]
+    return Counter(host["address"].rpartition(":")[0] for host in hosts)
+
+
 def build_command(step: Step, start_s: float, options: argparse.Namespace) -> list[str]:
     programs = options.builds / step.build
     if step.kind == "bench":
@@ -69,11 +75,10 @@ def build_command(step: Step, start_s: float, options: argparse.Namespace) -> li
             "--drain-timeout=3s",
             *step.arguments,
         ]
-    hosts = tomllib.loads(options.cluster.read_text())["hosts"]
-    machines = list(dict.fromkeys(host["address"].rpartition(":")[0] for host in hosts))
+    machines = count_hosts_by_machine(options.cluster)
     shared_arguments = [
-        f"index={machines.index(options.machine)}",
-        f"hosts={len(hosts) // len(machines)}",
+        f"index={list(machines).index(options.machine)}",
+        f"hosts={machines[options.machine]}",
         f"start_s={start_s}",
         f"warmup_s={WARMUP_S}",
         f"duration_s={step.duration_s - WARMUP_S}",
@@ -103,7 +108,9 @@ def run_step(step: Step, start_s: float, options: argparse.Namespace) -> None:
     initial_counters = read_counters()
     sleep_until(start_s + step.duration_s)
     usage = compute_rates(initial_counters, read_counters())
-    Path(f"{stem}.usage").write_text(json.dumps({**usage, "exit_status": process.wait()}))
+    usage["exit_status"] = process.wait()
+    usage["machine"] = list(count_hosts_by_machine(options.cluster)).index(options.machine)
+    Path(f"{stem}.usage").write_text(json.dumps(usage))
     if "timelines=1" in step.arguments:
         phases = json.dumps(extract_phases(Path(f"{stem}.json")))
         Path(f"{stem}.phases.gz").write_bytes(gzip.compress(phases.encode()))

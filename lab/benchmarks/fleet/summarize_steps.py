@@ -13,6 +13,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "probes"))
 
+from phase_summary import print_time_breakdown  # noqa: E402
 from summarize_probe import print_summaries  # noqa: E402
 
 MAX_QUERY_TIMEOUT_MS = 1000
@@ -72,6 +73,7 @@ def summarize_step(name: str, options: argparse.Namespace) -> None:
         cpus = [usage[key] for usage in usages]
         print(f"  {key} CPUs: median {statistics.median(cpus):.2f}, max {max(cpus):.2f}", end=";")
     print(f" exit statuses: {dict(Counter(usage['exit_status'] for usage in usages))}")
+    print_time_breakdown(options.results, name)
 
 
 def main() -> None:
