@@ -387,6 +387,10 @@ coflow_error coflow_fail_request(coflow_request* request, coflow_error error, co
  * coflow_release_request. It must still be answered exactly once. Both accept NULL. */
 void coflow_retain_request(coflow_request* request);
 void coflow_release_request(coflow_request* request);
+/* For a language that is slow to enter. In a handler, it has the effect of returning and of being
+ * called again: it returns the service's next request, or NULL if none can start at once. Outside a
+ * handler it returns NULL. */
+coflow_request* coflow_take_next_request(void);
 /* Returns nonzero once an answer is useless, because the gather has ended. */
 int coflow_is_request_cancelled(const coflow_request* request);
 /* Calls `callback` once if `request` is cancelled before it is answered, and at once if it is

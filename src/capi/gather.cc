@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "capi/call.h"
+#include "client/service_runner.h"
 
 struct coflow_gather_handle {  // NOLINT(readability-identifier-naming)
   // A callback can cancel or free the handle before coflow_start_gather has set `gather`.
@@ -419,6 +420,16 @@ coflow_error coflow_fail_request(coflow_request* request, coflow_error error, co
          message != nullptr ? message : ""});
     return Result<>();
   });
+}
+
+coflow_request* coflow_take_next_request(void) {
+  coflow_request* request = nullptr;
+  RunCall({}, [&] {
+    if (auto source = coflow::ServiceRunner::TakeNextRequest())
+      request = new coflow::OwnedRequest(std::move(*source));
+    return Result<>();
+  });
+  return request;
 }
 
 void coflow_retain_request(coflow_request* request) {

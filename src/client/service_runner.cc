@@ -13,6 +13,10 @@ constexpr size_t kMinBatchQueueSize = 6;
 // Beside a longer handler, sending each answer at once costs little.
 constexpr Duration kMaxBatchedHandlerTime = std::chrono::microseconds(30);
 
+// Set while this thread runs a handler. The id is that of the last call that the handler has got.
+thread_local ServiceRunner* current_runner = nullptr;
+thread_local uint64_t current_call_id = 0;
+
 }  // namespace
 
 struct Request::State {
@@ -223,6 +227,14 @@ std::optional<Request> ServiceRunner::TakeRequest() {
   }
 }
 
+std::optional<Request> ServiceRunner::TakeNextRequest() {
+  if (current_runner == nullptr) return std::nullopt;
+  current_runner->FinishHandler(current_call_id);
+  std::optional<Request> request = current_runner->TakeRequest();
+  if (request) current_call_id = GetCallId(*request);
+  return request;
+}
+
 void ServiceRunner::FinishHandler(uint64_t call_id) {
   if (concurrency_ != 0) return;
   std::unique_lock lock(mutex_);
@@ -255,9 +267,11 @@ void ServiceRunner::Run() {
   while (CanStartCall()) {
     lock.unlock();
     if (std::optional<Request> request = TakeRequest()) {
-      const uint64_t call_id = GetCallId(*request);
+      current_runner = this;
+      current_call_id = GetCallId(*request);
       RunHandler(std::move(*request));
-      FinishHandler(call_id);
+      current_runner = nullptr;
+      FinishHandler(current_call_id);
     }
     lock.lock();
   }

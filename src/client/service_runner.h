@@ -59,6 +59,8 @@ class ServiceRunner final : public BlockingTask,
   // Call it when the handler of a taken request has returned. Without a stated concurrency, it
   // frees the worker of a call that is still unanswered.
   void FinishHandler(uint64_t call_id);
+  // FinishHandler and TakeRequest for the handler that this thread is running, if there is one.
+  static std::optional<Request> TakeNextRequest();
   // Does nothing if `call` has been answered.
   void Answer(Request::State& call, Result<PayloadRef> result, bool is_declined = false);
   void AddCancelCallback(Request::State& call, std::function<void()> callback);

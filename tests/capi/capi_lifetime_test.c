@@ -2,6 +2,7 @@
 #define _POSIX_C_SOURCE 200809L /* NOLINT(bugprone-reserved-identifier) */
 
 #include <pthread.h>
+#include <sched.h>
 #include <semaphore.h>
 
 #include "expect.h"
@@ -109,6 +110,30 @@ static void test_retained_payload_outlives_client(const char* socket_path) {
   coflow_free_buffer(retained_buffer);
 }
 
+/* The only worker gets each further request only because taking one frees it. */
+static void answer_three_requests(void* context, coflow_request* request) {
+  coflow_request* requests[3] = {request};
+  for (size_t index = 1; index < 3; ++index) {
+    while ((requests[index] = coflow_take_next_request()) == NULL) sched_yield();
+  }
+  EXPECT(coflow_take_next_request() == NULL);
+  for (size_t index = 0; index < 3; ++index) EXPECT_OK(coflow_reply(requests[index], context, 1));
+}
+
+static void test_handler_takes_next_requests(coflow_client* caller, coflow_client* server) {
+  const coflow_shard shards[] = {shard, shard, shard};
+  coflow_gather_options three_shards = options;
+  three_shards.service = "three";
+  three_shards.shards = shards;
+  three_shards.shard_count = 3;
+  coflow_gather_result* result = NULL;
+  EXPECT_OK(coflow_serve(server, "three", answer_three_requests, "x", NULL));
+  EXPECT_OK(coflow_gather(caller, &three_shards, &result));
+  EXPECT(result->update.status == COFLOW_STATUS_COMPLETE);
+  coflow_free_gather_result(result);
+  EXPECT(coflow_take_next_request() == NULL);
+}
+
 static void test_shutdown_ends_running_and_later_calls(coflow_client* caller) {
   const pthread_t thread = start_gather(caller);
   coflow_shut_down_client(caller);
@@ -127,6 +152,7 @@ int main(int argc, char** argv) {
   EXPECT_OK(serve(server, "test"));
   test_retained_request_outlives_borrowed_reply(caller);
   test_retained_payload_outlives_client(argv[1]);
+  test_handler_takes_next_requests(caller, server);
   test_shutdown_ends_running_and_later_calls(caller);
   coflow_shut_down_client(server);
   expect_one_release();
