@@ -25,6 +25,8 @@ type connection struct {
 	isShutDown chan struct{} // Closed once libcoflow runs no further callback.
 	isClosed   chan struct{}
 
+	lookupSlots chan struct{} // Limits the threads that FindHost blocks.
+
 	servicesMutex sync.Mutex
 	services      map[*service]struct{} // Until their last handlers return.
 }
@@ -118,10 +120,11 @@ func openClient(a *arguments, open func(handle **C.coflow_client) error) (*Clien
 	}
 	C.coflow_allow_concurrent_notices(handle)
 	return &Client{&connection{
-		handle:     handle,
-		isShutDown: make(chan struct{}),
-		isClosed:   make(chan struct{}),
-		services:   map[*service]struct{}{},
+		handle:      handle,
+		isShutDown:  make(chan struct{}),
+		isClosed:    make(chan struct{}),
+		lookupSlots: make(chan struct{}, 16),
+		services:    map[*service]struct{}{},
 	}}, nil
 }
 
@@ -178,6 +181,8 @@ func (c *Client) FindHost(name string) (HostID, error) {
 	var a arguments
 	var id C.uint16_t
 	convertedName := a.copyString("name", name)
+	c.lookupSlots <- struct{}{}
+	defer func() { <-c.lookupSlots }()
 	err := c.call(&a, func(handle *C.coflow_client) error {
 		code, errno := C.coflow_find_host(handle, convertedName, &id)
 		return convertResult(code, errno)

@@ -39,7 +39,7 @@ func TestJoinerServesAndCalls(t *testing.T) {
 	c := createCluster(t, 1)
 	seed := c.startEmbedded(0)
 	joiner, err := coflow.JoinCluster(coflow.JoinOptions{
-		Seeds: c.addresses[0], KeyFile: c.getPath("cluster.key"), Name: "joiner", BindAddress: "127.0.0.1"})
+		Seeds: c.addresses[0], KeyFile: c.getPath("cluster.key"), Name: "joiner", BindAddress: c.ipAddress})
 	requireSuccess(t, err)
 	defer joiner.Close()
 	requireSuccess(t, seed.Serve("echo", echoRequest, coflow.ServeOptions{ShardIDs: []uint64{0}}))

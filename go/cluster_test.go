@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand"
 	"net"
 	"os"
 	"os/exec"
@@ -24,6 +25,7 @@ const longTimeout = 50 * time.Second
 type cluster struct {
 	t         *testing.T
 	directory string
+	ipAddress string
 	addresses []string
 	daemons   map[int]*exec.Cmd
 }
@@ -39,9 +41,12 @@ func createCluster(t *testing.T, hostCount int) *cluster {
 		}
 		os.RemoveAll(directory)
 	})
+	// A random loopback address, so that a parallel test cannot take the port of a stopped node.
+	random := rand.New(rand.NewSource(time.Now().UnixNano()))
+	c.ipAddress = fmt.Sprintf("127.%d.%d.%d", 1+random.Intn(250), 1+random.Intn(250), 1+random.Intn(250))
 	text := "link_mbps = 10000\n"
 	for host := 0; host < hostCount; host++ {
-		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+		socket, err := net.ListenPacket("udp", c.ipAddress+":0")
 		requireSuccess(t, err)
 		defer socket.Close()
 		c.addresses = append(c.addresses, socket.LocalAddr().String())
@@ -83,14 +88,19 @@ func (c *cluster) stopDaemon(host int, signal syscall.Signal) {
 	delete(c.daemons, host)
 }
 
-// connect waits until the daemon of host accepts a client.
-func (c *cluster) connect(host int) *coflow.Client {
+// waitForDaemon returns the first client that the daemon of host accepts.
+func (c *cluster) waitForDaemon(host int) *coflow.Client {
 	var client *coflow.Client
 	waitUntil(c.t, "the daemon accepts a client", func() bool {
 		var err error
 		client, err = coflow.Connect(c.getSocketPath(host))
 		return err == nil
 	})
+	return client
+}
+
+func (c *cluster) connect(host int) *coflow.Client {
+	client := c.waitForDaemon(host)
 	c.t.Cleanup(func() { client.Close() })
 	return client
 }

@@ -9,6 +9,9 @@ import (
 	"unsafe"
 )
 
+// MaxTimeout limits GatherOptions.Timeout, and applies in place of a context's later deadline.
+const MaxTimeout = 60 * time.Second
+
 // GatherOptions describes a gather. It needs Service, and ShardIDs or Shards.
 type GatherOptions struct {
 	Service string
@@ -22,7 +25,7 @@ type GatherOptions struct {
 	Metadata      Metadata // A nested gather also inherits its parent's pairs with other keys.
 
 	// Timeout counts from the call, and is needed only if the context has no deadline. The earlier
-	// of the two applies, and must be at most 60 s away.
+	// of the two applies, and no gather lasts longer than MaxTimeout.
 	Timeout time.Duration
 	// Version selects the registrations that answer. If it is nil, the node chooses one.
 	Version *string
@@ -99,7 +102,10 @@ func (g *runningGather) start(ctx context.Context, c *connection, token C.uintpt
 			converted.options.parent = parent.native
 		}
 		timeout := g.options.Timeout
-		if remaining := time.Until(deadline); hasDeadline && (timeout == 0 || remaining < timeout) {
+		if timeout == 0 {
+			timeout = MaxTimeout
+		}
+		if remaining := time.Until(deadline); hasDeadline && remaining < timeout {
 			if remaining <= 0 {
 				return context.DeadlineExceeded
 			}

@@ -43,7 +43,7 @@ func TestGatherByIDDeliversEveryFieldOfTheRequest(t *testing.T) {
 		requireSuccess(t, server.Serve("search", handler,
 			coflow.ServeOptions{ShardIDs: []uint64{40, 1 << 63}, Version: "v1"}))
 		metadata := coflow.Metadata{{"key", "a\x00\xff"}, {"empty", ""}, {"key", "b"}}
-		ctx, cancel := context.WithTimeout(background, longTimeout)
+		ctx, cancel := context.WithTimeout(background, 5*coflow.MaxTimeout)
 		defer cancel()
 
 		result, err := caller.Gather(ctx, coflow.GatherOptions{Service: "search", ID: 7,
@@ -226,6 +226,36 @@ func TestNestedGatherInheritsMetadataVersionAndCancellation(t *testing.T) {
 		expectError(t, receive(t, outcomes).err, context.Canceled, "")
 		receive(t, leafContext.Done())
 		expectEqual(t, "the leaf's error", leafContext.Err(), context.Canceled)
+	})
+}
+
+func TestTimingNamesTheQueueTheHandlerAndTheCallback(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
+		const delay = 100 * time.Millisecond
+		isAnswered := make(chan struct{}, 8)
+		handler := func(context.Context, *coflow.Request) ([]byte, error) {
+			time.Sleep(delay)
+			isAnswered <- struct{}{}
+			return nil, nil
+		}
+		requireSuccess(t, server.Serve("sleep", handler, coflow.ServeOptions{Concurrency: 1}))
+		options := createOptions("sleep", 2)
+		var timings []coflow.Timing
+		options.OnReply = func(reply coflow.Reply) {
+			timings = append(timings, reply.Timing)
+			if len(timings) == 1 {
+				receive(t, isAnswered)
+				receive(t, isAnswered)
+				time.Sleep(10 * delay)
+			}
+		}
+
+		requireGather(t, caller, options)
+
+		if last := timings[1]; last.HandlerTime < delay/2 || last.QueueTime < delay/2 ||
+			last.CallbackDelay < delay/2 || last.NetworkTime < 0 || last.AttemptCount != 1 {
+			t.Errorf("the timing of the second reply is %+v", last)
+		}
 	})
 }
 

@@ -55,6 +55,8 @@ static void UnlockAndNotify(coflow_go_gather* gather, bool should_notify) {
 static void StoreResult(void* context, const coflow_shard_result* source) {
   coflow_go_gather* gather = context;
   coflow_go_result stored = {.result = *source};
+  coflow_get_reply_timing(source, &stored.timing);
+  if (gather->streams_results) stored.store_time_ns = coflow_go_get_time_ns();
   if (source->error != COFLOW_OK) {
     stored.result.error_message = strdup(source->error_message);
   } else {
@@ -141,12 +143,23 @@ void coflow_go_free_gather(coflow_go_gather* gather) {
   free(gather);
 }
 
+static void DescribeRequest(coflow_request* source, coflow_go_request* request) {
+  request->request = source;
+  coflow_get_shard_id(source, &request->shard_id);
+  coflow_get_request_version(source, &request->version);
+  coflow_get_metadata(source, &request->metadata, &request->metadata_count);
+}
+
 static void HandleRequest(void* context, coflow_request* source) {
-  coflow_go_request request = {.request = source};
-  coflow_get_shard_id(source, &request.shard_id);
-  coflow_get_request_version(source, &request.version);
-  coflow_get_metadata(source, &request.metadata, &request.metadata_count);
+  coflow_go_request request;
+  DescribeRequest(source, &request);
   coflowGoHandleRequest((uintptr_t)context, &request);
+}
+
+bool coflow_go_take_next_request(coflow_go_request* request) {
+  coflow_request* source = coflow_take_next_request();
+  if (source != NULL) DescribeRequest(source, request);
+  return source != NULL;
 }
 
 static void ReleaseService(void* context) { coflowGoReleaseService((uintptr_t)context); }

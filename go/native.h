@@ -25,6 +25,8 @@ enum {
 typedef struct coflow_go_result {
   coflow_shard_result result;
   coflow_buffer* buffer; /* Owns `result.payload`. */
+  coflow_reply_timing timing;
+  int64_t store_time_ns; /* Set only if the gather streams its results. */
 } coflow_go_result;
 
 /* What has happened to a gather since the previous call of coflow_go_take_events. */
@@ -78,6 +80,8 @@ void coflow_go_free_gather(coflow_go_gather* gather);
 coflow_error coflow_go_serve(coflow_client* client, const char* service, uintptr_t handle,
                              const coflow_serve_options* options, uint32_t concurrency,
                              const coflow_served_shards* shards);
+/* Overwrites `request` if the service of this thread's handler has another one. */
+bool coflow_go_take_next_request(coflow_go_request* request);
 coflow_error coflow_go_watch_cancellation(coflow_request* request, uintptr_t token);
 /* Calls coflowGoRunCallback as a callback of `client`, unless that is shut down first. */
 coflow_error coflow_go_post_callback(coflow_client* client, uintptr_t token);

@@ -60,6 +60,24 @@ type Reply struct {
 	Host       HostID // The replica that answered.
 	Payload    []byte // The caller owns it. It is nil if Err is not.
 	Err        error  // An *Error.
+	Timing     Timing
+}
+
+// UnknownDuration is a part of a Timing that was not measured, for example by a host of 0.6.0.
+const UnknownDuration time.Duration = -1
+
+// Timing says where the time of one shard went. Its six durations add up to the result's latency.
+type Timing struct {
+	RequestDelay time.Duration // Until the request left for the replica that answered.
+	NetworkTime  time.Duration // In both directions, with relays, grants and retries.
+	HostDelay    time.Duration // The replica's node was paused or short of CPU.
+	QueueTime    time.Duration // The wait for a worker.
+	HandlerTime  time.Duration
+	// CallbackDelay lasts from the reply's arrival on this host until OnReply starts, or without
+	// OnReply until the library has stored the reply.
+	CallbackDelay time.Duration
+	AttemptCount  int // The replicas that were asked, or 0 if that is unknown.
+	RetryCount    int // The requests that were repeated.
 }
 
 // Update is a change of a running gather.
@@ -92,9 +110,27 @@ func convertUpdate(update *C.coflow_gather_update) Update {
 	}
 }
 
+func convertTiming(source *C.coflow_go_result) Timing {
+	timing := &source.timing
+	callbackDelay := timing.callback_delay_ns
+	if source.store_time_ns != 0 && callbackDelay >= 0 {
+		callbackDelay += C.coflow_go_get_time_ns() - source.store_time_ns
+	}
+	return Timing{
+		RequestDelay:  time.Duration(timing.request_delay_ns),
+		NetworkTime:   time.Duration(timing.network_ns),
+		HostDelay:     time.Duration(timing.host_delay_ns),
+		QueueTime:     time.Duration(timing.queue_ns),
+		HandlerTime:   time.Duration(timing.handler_ns),
+		CallbackDelay: time.Duration(callbackDelay),
+		AttemptCount:  int(timing.attempt_count),
+		RetryCount:    int(timing.retry_count),
+	}
+}
+
 func convertReply(source *C.coflow_go_result) Reply {
 	result := &source.result
-	reply := Reply{ShardIndex: int(result.shard_index), Host: HostID(result.host)}
+	reply := Reply{ShardIndex: int(result.shard_index), Host: HostID(result.host), Timing: convertTiming(source)}
 	if result.error != C.COFLOW_OK {
 		reply.Err = &Error{Code(result.error), C.GoString(result.error_message)}
 	} else {

@@ -113,7 +113,13 @@ func convertServedShards(
 //export coflowGoHandleRequest
 func coflowGoHandleRequest(handle C.uintptr_t, source *C.coflow_go_request) {
 	s := cgo.Handle(handle).Value().(*service)
-	ctx, request := convertRequest(source)
+	// Before Go 1.21, each call from a thread of C takes five system calls.
+	for hasRequest := true; hasRequest; hasRequest = bool(C.coflow_go_take_next_request(source)) {
+		s.startHandler(convertRequest(source))
+	}
+}
+
+func (s *service) startHandler(ctx *requestContext, request *Request) {
 	if s.hasInlineHandler.CompareAndSwap(false, true) {
 		runHandler(s, ctx, request)
 		s.hasInlineHandler.Store(false)
