@@ -24,6 +24,8 @@ SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_C_COMPILER=clang -DCMAK
 # The Go programs link with the library in build, and have no dependency to download.
 GO_ENVIRONMENT := GOPROXY=off GOFLAGS=-buildvcs=false CGO_CFLAGS='-O2 -g -I$(CURDIR)/include' \
   CGO_LDFLAGS='-L$(CURDIR)/build/lib -Wl,-rpath,$(CURDIR)/build/lib'
+# Debian installs gRPC for GOPATH mode.
+GO_GRPC_ENVIRONMENT := GO111MODULE=off GOPATH=/usr/share/gocode GOFLAGS=-buildvcs=false CGO_ENABLED=0
 
 # $(call configure,DIRECTORY,OPTIONS). A directory that is already configured keeps its generator.
 configure = CMAKE_GENERATOR=Ninja cmake -S . -B $(1) --log-level=WARNING \
@@ -37,7 +39,7 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
   build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean \
-  build-releases test-known-issues install-dask test-go lint-go
+  build-releases test-known-issues install-dask test-go lint-go build-go-benchmarks
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -67,9 +69,16 @@ test-go: build-tests
 	cd go && $(GO_ENVIRONMENT) GODEBUG=cgocheck=2 go test -race -count 1 ./...
 
 lint-go: build-tests
-	@$(INSTALL_PACKAGES) go
+	@$(INSTALL_PACKAGES) go go-grpc
 	! gofmt -d $(shell $(call list_files,'*.go')) | grep .
 	cd go && export $(GO_ENVIRONMENT) && go vet ./... && go-staticcheck ./...
+	cd lab/benchmarks/bindings/go && export $(GO_ENVIRONMENT) && go vet . && go-staticcheck .
+	cd lab/benchmarks/bindings/go && $(GO_GRPC_ENVIRONMENT) go vet -tags grpc .
+
+build-go-benchmarks: build-tests
+	@$(INSTALL_PACKAGES) go go-grpc
+	cd lab/benchmarks/bindings/go && $(GO_ENVIRONMENT) go build -o $(CURDIR)/build/bin/go_binding_bench
+	cd lab/benchmarks/bindings/go && $(GO_GRPC_ENVIRONMENT) go build -tags grpc -o $(CURDIR)/build/bin/go_grpc_bench
 
 # For the scripts that test upgrades. Without the Git history, those report that they cannot run.
 build-releases:
