@@ -28,6 +28,15 @@ void AddSizeOptions(CLI::App& app, LocalClusterOptions& options) {
   AddLinkFlags(app, options);
 }
 
+std::string DescribeLinks(const LocalClusterOptions& options) {
+  if (!options.shape_links) {
+    return fmt::format("The links are not shaped, but each node paces at {} Mbps; see --link-mbps",
+                       options.link_mbps);
+  }
+  return fmt::format("Each host's link is shaped to {} Mbps; see --link-mbps and --no-shaping",
+                     options.link_mbps);
+}
+
 class UpCommand final : public Command {
  public:
   void AddOptions(CLI::App& app) override {
@@ -51,9 +60,11 @@ class UpCommand final : public Command {
     output.PrintResult(
         {{"directory", cluster.GetDirectory()},
          {"cluster_file", cluster.GetClusterFile()},
+         {"is_shaped", options_.shape_links},
+         {"link_mbps", options_.link_mbps},
          {"hosts", hosts}},
-        fmt::format("Started {} daemons from {}\nTo use host0: export COFLOW_SOCKET={}",
-                    hosts.size(), cluster.GetClusterFile().string(),
+        fmt::format("Started {} daemons from {}\n{}\nTo use host0: export COFLOW_SOCKET={}",
+                    hosts.size(), cluster.GetClusterFile().string(), DescribeLinks(options_),
                     cluster.GetSocketPath(0).string()));
     return ExitCode::kSuccess;
   }
