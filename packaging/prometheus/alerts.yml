@@ -3,7 +3,8 @@
 groups:
   - name: coflow-services
     rules:
-      # A job's own cancellations are neither successes nor failures.
+      # A job's own cancellations are neither successes nor failures. A gather that met its
+      # required_reply_count has the miss_reason "enough_replies", which is a success.
       - record: service:coflow_outcomes:rate5m
         expr: sum by (api, user, service) (rate(coflow_outcomes_total{miss_reason!="cancelled"}[5m]))
 
@@ -37,6 +38,13 @@ groups:
 
   - name: coflow-hosts
     rules:
+      - alert: CoflowServiceStuck
+        expr: coflow_service_stuck_workers > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Workers of the service are blocked in calls that have expired. Run `coflow doctor` on the host.
+
       - alert: CoflowNodeDown
         expr: up{job="coflow"} == 0 or coflow_process_is_responsive == 0
         for: 1m

@@ -36,6 +36,20 @@ tests:
             exp_annotations:
               summary: Over 10% of the coflows use three quarters of their timeout. More load will cause misses.
 
+  - name: stuck service
+    interval: 1m
+    input_series:
+      - {series: 'coflow_service_stuck_workers{service="healthy"}', values: 0+0x30}
+      - {series: 'coflow_service_stuck_workers{service="briefly"}', values: 0+0x29 4}
+      - {series: 'coflow_service_stuck_workers{service="stuck"}', values: 4+0x30}
+    alert_rule_test:
+      - alertname: CoflowServiceStuck
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, service: stuck}
+            exp_annotations:
+              summary: Workers of the service are blocked in calls that have expired. Run `coflow doctor` on the host.
+
   - name: hosts
     interval: 1m
     input_series:

@@ -218,6 +218,8 @@ inline constexpr uint64_t kRestartNoticeId = ~uint64_t{0};
 inline constexpr std::array kCallSecondsBounds{1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3, 1e-2, 2e-2,
                                                5e-2, 0.1,  0.2,  0.5,  1.0,  5.0,  20.0};
 
+inline constexpr Duration kStuckWorkerDelay = std::chrono::seconds(1);
+
 // The workers and the queues of one version of a service on this host.
 struct ServiceReport {
   std::string name;
@@ -228,6 +230,9 @@ struct ServiceReport {
   uint32_t worker_count = 0;
   uint32_t running_count = 0;  // The calls that hold a worker.
   uint32_t queued_count = 0;
+  // The workers that a call still holds kStuckWorkerDelay after the end of its timeout.
+  uint32_t stuck_worker_count = 0;
+  bool is_faulty = false;        // Other replicas answer its calls much sooner, or where it fails.
   bool is_stalled = false;       // All workers are busy, and none has finished for unusually long.
   bool is_outlier = false;       // Leads avoid it, because it is stalled, slow or failing.
   Duration mean_handler_time{};  // Of recent calls, as is the next.

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "cli/admin.h"
 #include "cli/connection.h"
+#include "cli/host_records.h"
 #include "cli/host_reports.h"
 
 namespace coflow {
@@ -43,11 +44,10 @@ class DoctorCommand final : public DaemonCommand {
     AddDurationOption(app, "-t,--timeout", timeout_, "How long each probe waits for its answers");
     DaemonCommand::AddOptions(app);
     app.footer(
-        "The local daemon sends about ten datagrams to each host in its cluster file, over the "
-        "path\n"
-        "and with the key that coflows use. Needs root or the daemon's user. The exit status is "
-        "11\n"
-        "after a failure; warnings leave it 0.");
+        "The local daemon sends about ten datagrams to each host in its cluster file and to each\n"
+        "joiner, over the path and with the key that coflows use. Needs root or the daemon's "
+        "user.\n"
+        "The exit status is 11 after a failure; warnings leave it 0.");
   }
 
   Result<std::vector<HostInfo>> SelectPeers(AdminClient& admin, HostId local_host,
@@ -56,12 +56,16 @@ class DoctorCommand final : public DaemonCommand {
         ExecuteAdmin(admin, AdminCommand::kListHosts, {{"with_configuration", true}});
     if (!listing) return tl::unexpected(listing.error());
     std::vector<HostInfo> hosts = ParseHosts(*listing);
-    const HostNames names(hosts);
+    HostNames names(hosts);
     if (!cluster_file_.empty()) {
       const auto local = ExecuteAdmin(admin, AdminCommand::kProbe, ProbeRequest{});
       if (!local) return tl::unexpected(local.error());
       findings.push_back(
           CheckClusterFile(cluster_file_, *listing, local->get<ProbeResult>().settings, hosts));
+    }
+    for (const auto& [id, record] : GetKnownHostRecords(admin)) {
+      if (!record.at("is_joiner") || record.at("is_suspected") || names.Contains(id)) continue;
+      names.AddHost(hosts.emplace_back(HostInfo{id, record.at("name")}));
     }
     std::set<HostId> selected;
     for (const std::string& name : peers_) {
@@ -94,6 +98,7 @@ class DoctorCommand final : public DaemonCommand {
     std::vector<Finding> findings = CheckDaemon(info);
     const bool stores_data = !info.value("is_joiner", false);
     if (stores_data) std::ranges::copy(CheckDurability(info), std::back_inserter(findings));
+    std::ranges::copy(CheckServices(info), std::back_inserter(findings));
     std::ranges::copy(CheckNetwork(info), std::back_inserter(findings));
     const auto peers = SelectPeers(admin, info.at("host_id"), findings);
     if (!peers) return tl::unexpected(peers.error());
@@ -120,7 +125,7 @@ class DoctorCommand final : public DaemonCommand {
 
 const CommandRegistrar<DoctorCommand> kDoctor(
     "doctor", CommandGroup::kInspection,
-    "Check the quorum, racks, peers, keys, MTU, DSCP, buffers and the disk");
+    "Check the services, quorum, racks, peers, keys, MTU, DSCP, buffers and the disk");
 
 }  // namespace
 }  // namespace coflow

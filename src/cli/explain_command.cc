@@ -2,6 +2,7 @@
 #include "cli/admin.h"
 #include "cli/description.h"
 #include "cli/explanation.h"
+#include "cli/host_records.h"
 
 namespace coflow {
 namespace {
@@ -68,6 +69,9 @@ class CoflowFinder {
     };
     outcome.update({{"lead", lead}, {"is_lead", true}});
     if (!outcome["demotion_cause"].is_null()) resolve(outcome["demotion_cause"]["host"], lead);
+    for (const char* key : {"typical_reply", "last_reply"}) {
+      if (!outcome[key].is_null()) resolve(outcome[key]["sender"], nullptr);
+    }
     for (nlohmann::json& flow : outcome["slow_flows"]) {
       resolve(flow["sender"], nullptr);
       resolve(flow["receiver"], lead);
@@ -93,8 +97,10 @@ class ExplainCommand final : public DaemonCommand {
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
                                const Output& output) override {
-    const auto connection = Connection::Open(socket_path_);
+    auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
+    for (const auto& [id, record] : GetKnownHostRecords(admin))
+      connection->hosts.AddHost({id, record.at("name")});
     CoflowFinder finder(admin, *connection, info.at("node").value("catching_up", 0) != 0);
     if (coflow_.empty()) {
       return finder.ListOutcomes({{"service", service_}}).map([&](const auto& outcomes) {
@@ -125,7 +131,7 @@ class ExplainCommand final : public DaemonCommand {
 
 const CommandRegistrar<ExplainCommand> kExplain(
     "explain", CommandGroup::kInspection,
-    "Show why a gather or a stored coflow was demoted or missed");
+    "Show why a gather or a stored coflow was slow, demoted or missed");
 
 }  // namespace
 }  // namespace coflow

@@ -17,6 +17,8 @@ using CoflowJson = nlohmann::json;
 constexpr size_t kMaxListedSenderCount = 20;
 // A lead that was stalled for this share of the timeout is named as a cause of the miss.
 constexpr double kMinStalledShare = 0.1;
+// So is a caller that was behind by that share, or by this much and the gather's own duration.
+constexpr double kMinCallbackDelayMs = 5;
 
 std::string GetText(const CoflowJson& value) {
   return value.is_null()     ? "(unknown)"
@@ -37,13 +39,87 @@ std::string DescribeJsonStatus(const CoflowJson& coflow) {
                         coflow.value("finished_late", false), coflow.value("at_risk", false));
 }
 
+// Most retries only ask a slow host for its progress. A daemon of 0.6.0 does not count the losses.
+std::string DescribeRetries(CoflowJson& coflow) {
+  if (coflow["retry_count"] == 0) return "";
+  std::string text = fmt::format("  {} repeated for an overdue response",
+                                 DescribeCount(coflow["retry_count"], "request"));
+  if (coflow["loss_count"] == 0) {
+    text += "; none proved a loss";
+  } else if (!coflow["loss_count"].is_null()) {
+    text += fmt::format("; {} proved a loss", GetText(coflow["loss_count"]));
+  }
+  return text + '\n';
+}
+
+// The parts of a reply's latency, in the order of the columns.
+struct TimingPart {
+  const char* key;
+  const char* heading;
+  const char* cause;  // Its argument is the replica.
+};
+constexpr std::array<TimingPart, 6> kTimingParts{{
+    {"request_delay_ms", "REQUEST", "passed before the request left for {}"},
+    {"network_time_ms", "NETWORK", "was spent on the path to {} and back"},
+    {"host_delay_ms", "HOST", "passed while the node of {} was paused or short of CPU"},
+    {"queue_time_ms", "QUEUE", "was spent waiting for a worker on {}"},
+    {"handler_time_ms", "HANDLER", "was spent in the handler on {}"},
+    {"lead_delay_ms", "LEAD", "passed while the lead's node was too late to read the reply of {}"},
+}};
+
+std::string DescribeReplies(CoflowJson& coflow) {
+  if (coflow["last_reply"].is_null()) return "";
+  std::vector<std::vector<std::string>> rows{{"  REPLY", "SHARD", "FROM", "TOTAL"}};
+  for (const TimingPart& part : kTimingParts) rows.front().emplace_back(part.heading);
+  rows.front().insert(rows.front().end(), {"ATTEMPTS", "RETRIES"});
+  for (const std::string name : {"typical", "last"}) {
+    CoflowJson& reply = coflow[name + "_reply"];
+    if (name == "typical" && coflow["delivered_flow_count"] == 1) continue;
+    auto& row =
+        rows.emplace_back(std::vector{"  " + name, GetText(reply["id"]), GetText(reply["sender"]),
+                                      FormatMilliseconds(reply["latency_ms"])});
+    for (const TimingPart& part : kTimingParts)
+      row.push_back(reply[part.key].is_null() ? "-" : FormatMilliseconds(reply[part.key]));
+    row.insert(row.end(), {GetText(reply["attempt_count"]), GetText(reply["retry_count"])});
+  }
+  return "\nReplies\n" + FormatTable(rows);
+}
+
+std::string DescribeLastReply(CoflowJson& reply) {
+  const auto get_time = [&](const TimingPart& part) {
+    return reply[part.key].is_null() ? 0 : reply[part.key].get<double>();
+  };
+  const TimingPart& part = *std::ranges::max_element(kTimingParts, {}, get_time);
+  return fmt::format("Of the last reply's {}, {} {}.", FormatMilliseconds(reply["latency_ms"]),
+                     FormatMilliseconds(get_time(part)),
+                     fmt::format(fmt::runtime(part.cause), GetText(reply["sender"])));
+}
+
+// The node's times end when it has the replies. The job can get them much later.
+std::optional<std::string> DescribeSlowCaller(CoflowJson& coflow) {
+  if (!IsGather(coflow) || coflow["callback_delay_ms"].is_null()) return std::nullopt;
+  const double delay_ms = coflow["callback_delay_ms"];
+  const double timeout_ms = coflow["timeout_ms"];
+  const double finished_after_ms = coflow["finished_after_ms"];
+  if (delay_ms <
+      std::min(std::max(finished_after_ms, kMinCallbackDelayMs), kMinStalledShare * timeout_ms))
+    return std::nullopt;
+  return fmt::format(
+      "The caller on {} was slow: at that time, results waited about {} for the job. Its callbacks "
+      "were slow, or it was short of CPU.{}",
+      GetText(coflow["lead"]), FormatMilliseconds(delay_ms),
+      coflow["status"] == "complete" && finished_after_ms + delay_ms >= timeout_ms
+          ? " So the job has probably seen a miss."
+          : "");
+}
+
 std::string DescribeProgress(CoflowJson& coflow) {
   if (IsGather(coflow)) {
-    return fmt::format(
-        "  service {:?}: {} replied with {}; {} repeated and {} hedged\n",
-        GetText(coflow["service"]), DescribeCount(coflow["delivered_flow_count"], "shard"),
-        FormatSize(coflow["delivered_bytes"]), DescribeCount(coflow["retry_count"], "request"),
-        GetText(coflow["hedge_count"]));
+    return fmt::format("  service {:?}: {} replied with {}; {} hedged\n{}",
+                       GetText(coflow["service"]),
+                       DescribeCount(coflow["delivered_flow_count"], "shard"),
+                       FormatSize(coflow["delivered_bytes"]),
+                       DescribeCount(coflow["hedge_count"], "request"), DescribeRetries(coflow));
   }
   std::string text;
   if (coflow["inbound_flow_count"] > 0) {
@@ -68,6 +144,8 @@ std::string DescribeTimeline(CoflowJson& coflow) {
   add_event(coflow["opened_after_ms"], "opened");
   add_event(coflow["admitted_after_ms"], "admitted");
   add_event(coflow["demoted_after_ms"], "demoted");
+  if (coflow["status"] != "complete")
+    add_event(coflow["sufficient_after_ms"], "had the required replies");
   add_event(coflow["finished_after_ms"], DescribeJsonStatus(coflow));
   add_event(coflow["timeout_ms"], "deadline");
   std::string text = "\nTimeline\n";
@@ -165,10 +243,12 @@ std::string DescribeLateReceiver(CoflowJson& receiver) {
                      host);
 }
 
-std::string DescribeOtherReplica(CoflowJson& replica) {
+std::string DescribeOtherReplica(CoflowJson& replica, bool has_shard_replied) {
   const std::string outcome = replica["outcome"];
+  if (outcome == "silent" && has_shard_replied)
+    return fmt::format("Replica {} was asked too, and was slower.", GetText(replica["host"]));
   return fmt::format("Replica {} {}.", GetText(replica["host"]),
-                     outcome == "silent" ? "was asked too, and did not answer; see `coflow doctor`"
+                     outcome == "silent" ? "was asked too, and did not answer; see `coflow peers`"
                      : outcome == "overloaded" ? "had no worker for it in time"
                                                : "refused it or failed");
 }
@@ -183,7 +263,7 @@ std::string DescribeSlowShard(CoflowJson& flow) {
   }
   text += '.';
   for (CoflowJson& replica : flow["other_replicas"])
-    text += "\n    " + DescribeOtherReplica(replica);
+    text += "\n    " + DescribeOtherReplica(replica, flow["stage"] == "delivered");
   if (CoflowJson& error = flow["error"]; !error.is_null()) {
     text += fmt::format("\n    Last error: {}: {:?}", GetText(error["code"]),
                         GetText(error["message"]));
@@ -194,6 +274,9 @@ std::string DescribeSlowShard(CoflowJson& flow) {
 std::vector<std::string> ListCauses(CoflowJson& coflow) {
   const std::string reason = coflow["miss_reason"];
   if (reason == "cancelled") return {"A client cancelled it."};
+  const std::optional<std::string> slow_caller = DescribeSlowCaller(coflow);
+  if (reason == "refused" && slow_caller && coflow["demotion_cause"]["host"] == coflow["lead"])
+    return {*slow_caller, "Its node refuses gathers until it has caught up."};
   if (reason == "refused" && (IsGather(coflow) || !coflow["demotion_cause"].is_null())) {
     return {"It was refused while a host was overloaded. Run `coflow status` on that host."};
   }
@@ -209,7 +292,12 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
     causes.push_back(fmt::format("Receiver {} is unreachable. If it is lost, see `coflow move`.",
                                  GetText(coflow["unreachable_host"])));
   }
-  if (reason == "enough_replies") causes.emplace_back("It stopped at its minimum reply count.");
+  if (slow_caller) causes.push_back(*slow_caller);
+  if (reason == "enough_replies") {
+    causes.emplace_back("It stopped at its minimum reply count.");
+  } else if (coflow["status"] == "missed" && !coflow["sufficient_after_ms"].is_null()) {
+    causes.emplace_back("It had its required replies, so the metrics count it as a success.");
+  }
   if (reason == "flow_failed")
     causes.emplace_back("A flow could not be delivered. See its sender's error.");
   if (coflow["lead_stalled_ms"] >= kMinStalledShare * coflow["timeout_ms"].get<double>()) {
@@ -229,6 +317,8 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
                                    GetText(flow["receiver"])));
     }
   }
+  if (coflow["status"] == "complete" && !coflow["last_reply"].is_null())
+    causes.push_back(DescribeLastReply(coflow["last_reply"]));
   for (CoflowJson& receiver : coflow["late_receivers"])
     causes.push_back(DescribeLateReceiver(receiver));
   if (reason == "deadline" && causes.empty()) {
@@ -250,7 +340,7 @@ std::string ExplainCoflow(CoflowJson coflow, const std::vector<CoflowJson>& comp
                                  DescribeCount(coflow["flow_count"], is_gather ? "shard" : "flow"),
                                  FormatMilliseconds(coflow["timeout_ms"]),
                                  GetText(coflow["weight"]), DescribeProgress(coflow));
-  if (coflow["is_lead"]) text += DescribeTimeline(coflow);
+  if (coflow["is_lead"]) text += DescribeTimeline(coflow) + DescribeReplies(coflow);
   if (!coflow["demotion_cause"].is_null())
     text += DescribeDemotion(coflow["demotion_cause"], competitors);
   if (!coflow["late_flows"].empty()) text += DescribeLateFlows(coflow);

@@ -10,11 +10,8 @@ namespace {
 constexpr Duration kDirectoryLoadTimeout = std::chrono::seconds(6);
 constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds(20);
 
-}  // namespace
-
-Result<HostRecords> LoadHostRecords(AdminClient& admin) {
+Result<HostRecords> LoadRecordsUntil(AdminClient& admin, Time deadline) {
   HostRecords records;
-  const Time deadline = Clock::now() + kDirectoryLoadTimeout;
   for (HostId cursor = 0;;) {
     const auto page = ExecuteAdmin(admin, AdminCommand::kListDirectory, {{"cursor", cursor}});
     if (!page) return tl::unexpected(page.error());
@@ -28,6 +25,16 @@ Result<HostRecords> LoadHostRecords(AdminClient& admin) {
     if (!page->contains("cursor")) return records;
     cursor = page->at("cursor");
   }
+}
+
+}  // namespace
+
+Result<HostRecords> LoadHostRecords(AdminClient& admin) {
+  return LoadRecordsUntil(admin, Clock::now() + kDirectoryLoadTimeout);
+}
+
+HostRecords GetKnownHostRecords(AdminClient& admin) {
+  return LoadRecordsUntil(admin, Time::min()).value_or(HostRecords());
 }
 
 void AddJoinerNames(const std::string& socket_path, HostNames& names) {

@@ -10,6 +10,8 @@ using HostRecords = std::map<HostId, nlohmann::json>;
 
 // Waits while the daemon loads the directory.
 Result<HostRecords> LoadHostRecords(AdminClient& admin);
+// Does not wait, and is empty if the daemon has no directory.
+HostRecords GetKnownHostRecords(AdminClient& admin);
 // Adds nothing if the daemon cannot list the directory, as in release 0.6.0.
 void AddJoinerNames(const std::string& socket_path, HostNames& names);
 

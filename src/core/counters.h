@@ -41,7 +41,7 @@ namespace coflow {
   X(gathers_shed, "Gathers that this lead shed for a host's overload")               \
   X(gathers_batched, "Gathers that joined an earlier one in a batch of requests")    \
   X(gathers_completed, "Gathers that got every reply before the deadline")           \
-  X(gathers_missed, "Gathers that reached their deadline")                           \
+  X(gathers_missed, "Gathers without enough replies at the deadline")                \
   X(gathers_stopped, "Gathers cancelled, stopped early or ended by errors")          \
   X(requests_sent, "Requests to shards, hedges and retries included")                \
   X(requests_retried, "Requests repeated for an overdue response")                   \

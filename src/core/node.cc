@@ -355,7 +355,13 @@ bool Node::PruneOrphans(Time now, CoflowKey key, HostId receiver) {
   return impl_->stored && impl_->stored->GetOrphans().PruneOrphans({key, receiver});
 }
 
+void Node::AdvanceTime(Time now) { impl_->services.now = now; }
+
 std::vector<ServiceReport> Node::ListServices() const { return impl_->gathers.ListServices(); }
+
+std::vector<OutlierReport> Node::ListOutliers(std::span<const ServiceIdentity> services) const {
+  return impl_->gathers.GetOutliers().ListOutliers(services);
+}
 
 NodeMetrics Node::GetMetrics() const {
   NodeMetrics metrics = impl_->services.metrics;

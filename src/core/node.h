@@ -13,6 +13,7 @@
 #include "core/environment.h"
 #include "core/history.h"
 #include "core/orphan_report.h"
+#include "core/outlier_report.h"
 #include "sched/policy.h"
 #include "store/store.h"
 
@@ -108,7 +109,12 @@ class Node {
   bool PruneOrphans(Time now, CoflowKey key, HostId receiver);
 
   [[nodiscard]] NodeMetrics GetMetrics() const;
+  // The next two reports are as of the last input or Poll, or of this call.
+  void AdvanceTime(Time now);
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
+  // See OutlierTable::ListOutliers.
+  [[nodiscard]] std::vector<OutlierReport> ListOutliers(
+      std::span<const ServiceIdentity> services) const;
 
  private:
   struct Impl;

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "base/shard_timing.h"
 #include "coflow/types.h"
 
 namespace coflow {
@@ -18,7 +19,7 @@ struct OtherReplica {
 
 // Times count from the start of the coflow's timeout.
 struct SlowFlow {
-  FlowId id = 0;  // In a gather: the shard's index.
+  FlowId id = 0;  // In a gather: the shard's id, or else its index.
   HostId sender = kUnknownHost;
   HostId receiver = kUnknownHost;  // kUnknownHost: the lead.
   FlowStage stage = FlowStage::kNoResponse;
@@ -26,7 +27,14 @@ struct SlowFlow {
   uint32_t request_count = 0;               // In a gather; retries and hedged requests included.
   std::optional<Duration> requested_after;  // The first request to `sender`.
   std::vector<OtherReplica> other_replicas;
-  std::optional<Error> error;  // The last one that any replica returned.
+  std::optional<Error> error;        // The last one that any replica returned.
+  HostId first_host = kUnknownHost;  // The replica that was asked first.
+};
+
+struct TimedReply {
+  FlowId shard_id = 0;
+  HostId host = kUnknownHost;
+  ShardTiming timing;
 };
 
 inline constexpr size_t kMaxSlowFlowCount = 8;
@@ -54,11 +62,30 @@ struct OutcomeRecord {
   uint32_t hedge_count = 0;
   // Missed: up to kMaxSlowFlowCount of the absent flows. Complete: the flow that arrived last.
   std::span<const SlowFlow> slow_flows;
+
+  // The rest is only for a gather.
+  uint64_t client_id = 0;
+  Duration callback_delay{};  // See GatherRequest. It was measured before this gather started.
+  uint32_t loss_count = 0;    // The retries that have proven the loss of a datagram.
+  std::optional<Duration> sufficient_after;  // When it had the replies that its caller requires.
+  // The reply that was the median in the order of arrival, and the last one.
+  std::optional<TimedReply> typical_reply;
+  std::optional<TimedReply> last_reply;
 };
 
-// Whether the job got all that it asked for, before the deadline.
+// The reason under which the outcome is counted. A gather that has met its required_reply_count has
+// not failed, whatever became of its other shards.
+inline MissReason GetCountedReason(const OutcomeRecord& record) {
+  const bool has_absent_shards =
+      record.miss_reason == MissReason::kDeadline || record.miss_reason == MissReason::kShardFailed;
+  return has_absent_shards && record.sufficient_after ? MissReason::kEnoughReplies
+                                                      : record.miss_reason;
+}
+
+// Whether the job got all that it required, before the deadline.
 inline bool IsSuccess(const OutcomeRecord& record) {
-  return record.status == Status::kComplete || record.miss_reason == MissReason::kEnoughReplies;
+  return record.status == Status::kComplete ||
+         GetCountedReason(record) == MissReason::kEnoughReplies;
 }
 
 }  // namespace coflow

@@ -57,6 +57,9 @@ std::vector<Finding> CheckDurability(const nlohmann::json& info);
 // What the host's network stack and its peers' releases do to the node; from the same result.
 std::vector<Finding> CheckNetwork(const nlohmann::json& info);
 
+// The services with stuck workers; from the same result. Empty if the host has no service.
+std::vector<Finding> CheckServices(const nlohmann::json& info);
+
 // The use of the storage quota and of the coflow tables, and whether the disk can hold the quota.
 std::vector<Finding> CheckCapacity(const nlohmann::json& info);
 

@@ -150,6 +150,31 @@ std::vector<Finding> CheckDaemon(const nlohmann::json& info) {
   return {daemon, CheckSocketBuffer(info)};
 }
 
+std::vector<Finding> CheckServices(const nlohmann::json& info) {
+  const nlohmann::json services = info.value("services", nlohmann::json::array());
+  std::vector<Finding> findings;
+  size_t checked_count = 0;
+  for (const nlohmann::json& service : services) {
+    checked_count += service.count("stuck_workers");  // A daemon of 0.6.0 omits it.
+    const auto stuck_count = service.value<uint32_t>("stuck_workers", 0);
+    if (stuck_count == 0) continue;
+    const auto worker_count = service.at("workers").get<uint32_t>();
+    const auto version = service.value<std::string>("version", "");
+    findings.push_back(
+        {"services", stuck_count >= worker_count ? Severity::kFailure : Severity::kWarning,
+         fmt::format(
+             "service {:?}{} of uid {} is stuck: {} of {} workers run calls that have expired",
+             service.at("name").get<std::string>(),
+             version.empty() ? "" : fmt::format(" in version {:?}", version),
+             service.at("owner_uid").get<uint32_t>(), stuck_count, worker_count),
+         "Its handler is blocked, or its process is stopped. Take a stack trace, and restart it."});
+  }
+  if (findings.empty() && checked_count > 0)
+    findings.push_back(
+        {"services", Severity::kOk, fmt::format("none of {} is stuck", checked_count)});
+  return findings;
+}
+
 std::vector<Finding> CheckDisk(const std::filesystem::path& data_directory) {
   struct statfs status {};
   if (statfs(data_directory.c_str(), &status) != 0) {

@@ -111,7 +111,8 @@ class PeerChecker {
   }
 
   void CheckSettings(const ProbeReplies& replies) {
-    const auto describe = [is_joiner = settings_.host_count == 0](const HostSettings& settings) {
+    // A joiner has no cluster file.
+    const auto describe = [](const HostSettings& settings, bool is_joiner) {
       return fmt::format("{}DSCP {} and mtu {}",
                          is_joiner ? "" : fmt::format("{} hosts, ", settings.host_count),
                          fmt::join(settings.dscp_map, "/"), settings.mtu);
@@ -125,7 +126,9 @@ class PeerChecker {
           problems[fmt::format("{}, but this host has {}", remote, local)].push_back(host);
         }
       };
-      compare(cluster_problems, describe(reply.settings), describe(settings_));
+      const bool has_joiner = settings_.host_count == 0 || reply.settings.host_count == 0;
+      compare(cluster_problems, describe(reply.settings, has_joiner),
+              describe(settings_, has_joiner));
       compare(key_problems, DescribeKeys(reply.settings), DescribeKeys(settings_));
       if (DescribeKeys(reply.settings) != DescribeKeys(settings_)) continue;
       if (const auto problem = CompareSecrets(reply.settings, settings_))
@@ -134,7 +137,7 @@ class PeerChecker {
     AddFindings("settings", Severity::kWarning, cluster_problems,
                 "Copy one cluster file to every host and run `coflow reload` on each; a change of "
                 "mtu needs a restart.",
-                "every answering peer has " + describe(settings_));
+                "every answering peer has " + describe(settings_, settings_.host_count == 0));
     AddFindings("keys", Severity::kWarning, key_problems,
                 "Copy the key file to every host and run `coflow reload` on each, before the next "
                 "step of a rotation.",

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/options.h"
 #include "base/queues.h"
 #include "base/units.h"
 
@@ -15,8 +16,8 @@ constexpr size_t kMaxStoredReplyCount = 4096;
 // A reply then fits the smallest MTU.
 constexpr size_t kMaxReportedErrorSize = 160;
 
-// Follows the tag. After it come the keys' fingerprints, which 0.5.0 omits, `action` and `report`,
-// which 0.6.0 omits, and zeros as padding.
+// Follows the tag. After it come the keys' fingerprints, which 0.5.0 omits, the members from
+// `action` on, which 0.6.0 omits, and zeros as padding.
 struct ProbeMessage {
   uint8_t version = kProbeVersion;
   bool is_reply = false;
@@ -27,6 +28,8 @@ struct ProbeMessage {
   HostSettings settings;
   HostAction action = HostAction::kNone;
   std::optional<HostReport> report;
+  std::optional<ServiceQuery> query;
+  std::optional<ServiceSnapshot> state;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -37,8 +40,9 @@ struct ProbeMessage {
 };
 
 void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t min_size) {
-  std::vector<std::byte> plaintext = Encode(
-      Prober::kTag, message, message.settings.key_fingerprints, message.action, message.report);
+  std::vector<std::byte> plaintext =
+      Encode(Prober::kTag, message, message.settings.key_fingerprints, message.action,
+             message.report, message.query, message.state);
   const MutableBytes output = link.ReserveDatagram();
   plaintext.resize(std::clamp(min_size, plaintext.size(), output.size()));
   CopyBytes(plaintext, output.data());
@@ -79,21 +83,25 @@ void Prober::SetPeers(const LinkPeers& peers) {
 }
 
 void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram,
-                            absl::FunctionRef<HostReport(HostAction)> take_action) {
+                            absl::FunctionRef<HostReport(HostAction)> take_action,
+                            absl::FunctionRef<ServiceSnapshot(const ServiceQuery&)> get_state) {
   ProbeMessage message;
   Decoder decoder(datagram.plaintext.subspan(1));
   decoder(message);
   SerializeTrailingFields(decoder, message.settings.key_fingerprints);
   SerializeTrailingFields(decoder, message.action);
   SerializeTrailingFields(decoder, message.report);
+  SerializeTrailingFields(decoder, message.query);
+  SerializeTrailingFields(decoder, message.state);
   if (!decoder.IsValid() || message.action > HostAction::kUndrain) return;
   if (message.is_reply) {
     if (replies_.size() == kMaxStoredReplyCount) replies_.pop_front();
     replies_.emplace_back(
         message.token,
-        ProbeReply{datagram.peer, (Clock::now() - message.send_time).count(), message.received_dscp,
-                   datagram.dscp, message.settings, message.report.has_value(),
-                   message.report.value_or(HostReport{})});
+        ProbeReply{datagram.peer, (datagram.arrival - message.send_time).count(),
+                   message.received_dscp, datagram.dscp, message.settings,
+                   message.report.has_value(), message.report.value_or(HostReport{}),
+                   message.state.has_value(), message.state.value_or(ServiceSnapshot{})});
     return;
   }
   message.is_reply = true;
@@ -104,6 +112,11 @@ void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram,
     HostReport& report = message.report.emplace(take_action(message.action));
     for (std::string* error : {&report.fencing_error, &report.drain_error})
       error->resize(std::min(error->size(), kMaxReportedErrorSize));
+  }
+  message.state.reset();
+  if (const auto query = std::exchange(message.query, std::nullopt)) {
+    message.state = get_state(*query);
+    message.state->hold_time_ns = (Clock::now() - datagram.arrival).count();
   }
   SendMessage(link, datagram.peer, message, datagram.plaintext.size());
 }
@@ -117,8 +130,16 @@ Result<ProbeResult> Prober::Probe(Link& link, const ProbeRequest& request) {
         kMaxProbeHostCount, kQueueCount - 1, settings_.mtu, request.hosts.size(), request.queue,
         request.packet_bytes);
   }
+  if (request.query &&
+      (request.query->name.size() > kMaxServiceNameBytes || request.action != HostAction::kNone)) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "a query takes a name of at most {} bytes and no action; got {} bytes and action {}",
+        kMaxServiceNameBytes, request.query->name.size(), static_cast<int>(request.action));
+  }
   for (const HostId host : request.hosts) {
-    if (!is_member_.empty() && (host >= is_member_.size() || !is_member_[host])) {
+    if (!is_member_.empty() && host < kFirstJoinerId &&
+        (host >= is_member_.size() || !is_member_[host])) {
       return MakeError(ErrorCode::kInvalidArgument, "host {} is not in the cluster file", host);
     }
   }
@@ -126,7 +147,8 @@ Result<ProbeResult> Prober::Probe(Link& link, const ProbeRequest& request) {
                              .send_time = Clock::now(),
                              .queue = static_cast<uint8_t>(request.queue),
                              .settings = settings_,
-                             .action = request.action};
+                             .action = request.action,
+                             .query = request.query};
   const size_t size = std::max(request.packet_bytes, overhead_bytes_) - overhead_bytes_;
   for (const HostId host : request.hosts) SendMessage(link, host, message, size);
 

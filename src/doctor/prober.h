@@ -1,6 +1,6 @@
-// The daemon's part of `coflow doctor` and `drain --rack`: echo datagrams on the real link, beside
-// the protocol core. It has no timers; the doctor paces, repeats and collects probes through
-// AdminCommand::kProbe.
+// The daemon's part of `coflow doctor`, `peers` and `drain --rack`: echo datagrams on the real
+// link, beside the protocol core. It has no timers; the doctor paces, repeats and collects probes
+// through AdminCommand::kProbe.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "doctor/host_report.h"
+#include "doctor/service_reports.h"
 #include "net/link.h"
 
 namespace coflow {
@@ -37,6 +38,7 @@ struct ProbeRequest {
   uint32_t queue = 0;
   uint32_t packet_bytes = 0;              // The IP size, in both directions; 0 for the smallest.
   HostAction action = HostAction::kNone;  // Of each of `hosts`.
+  std::optional<ServiceQuery> query;
 };
 
 inline void to_json(nlohmann::json& json,
@@ -46,12 +48,14 @@ inline void to_json(nlohmann::json& json,
           {"queue", request.queue},
           {"packet_bytes", request.packet_bytes},
           {"action", request.action}};
+  if (request.query) json["query"] = *request.query;
 }
 
 // The command of release 0.6.0 sends no action.
 inline void from_json(const nlohmann::json& json, ProbeRequest& request) {  // NOLINT: the same.
   request = {json.at("token"), json.at("hosts").get<std::vector<HostId>>(), json.at("queue"),
              json.at("packet_bytes"), json.value("action", HostAction::kNone)};
+  if (json.contains("query")) request.query = json.at("query").get<ServiceQuery>();
 }
 
 struct ProbeReply {
@@ -62,9 +66,12 @@ struct ProbeReply {
   HostSettings settings;
   bool has_report = false;  // The request had an action, and the host does not run 0.6.0.
   HostReport report;
+  bool has_state = false;  // The same for a query.
+  ServiceSnapshot state;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProbeReply, host, rtt_ns, outbound_dscp,
-                                                inbound_dscp, settings, has_report, report)
+                                                inbound_dscp, settings, has_report, report,
+                                                has_state, state)
 
 struct ProbeResult {
   HostSettings settings;            // This host's.
@@ -84,8 +91,9 @@ class Prober {
   // For a datagram that IsProbe, and that has passed Node::AcceptDatagram. Its sender has the
   // cluster key, and so may request any action.
   void HandleDatagram(Link& link, const ReceivedDatagram& datagram,
-                      absl::FunctionRef<HostReport(HostAction)> take_action);
-  // Sends only to hosts in the cluster file, unless this host is a joiner.
+                      absl::FunctionRef<HostReport(HostAction)> take_action,
+                      absl::FunctionRef<ServiceSnapshot(const ServiceQuery&)> get_state);
+  // Sends only to hosts in the cluster file or in the directory.
   Result<ProbeResult> Probe(Link& link, const ProbeRequest& request);
 
  private:

@@ -5,8 +5,8 @@
 
 namespace coflow {
 
-// Any local user may call kGetInfo, kListHosts, kListOutcomes, kConfirmPeers and kListDirectory;
-// the others need root or the daemon's user.
+// Any local user may call kGetInfo, kListHosts, kListOutcomes, kConfirmPeers, kListDirectory and
+// kListOutliers; the others need root or the daemon's user.
 enum class AdminCommand : uint8_t {
   // Result: {"version", "host_name", "host_id", "boot_id", "pid", "uptime_ns", "is_draining",
   // "is_joiner", "host_count", "labels_digest", "link_mbps", "mtu", "data_directory", "is_shaped",
@@ -65,6 +65,10 @@ enum class AdminCommand : uint8_t {
   // [{"service", "owner_uid", "version", "weight", "shard_ids"}]}], "is_loaded"}, with a "cursor"
   // unless it is the last page. Only root and the daemon's user see other users' registrations.
   kListDirectory,
+  // What this lead has seen of a service. Arguments: "query", a ServiceQuery, and "versions":
+  // [{"owner_uid", "version"}]. Result: LeadReport, of the caller's gathers (root: everyone's).
+  // Only root and the daemon's user see the state of other users' services.
+  kListOutliers,
 };
 
 inline constexpr uint64_t kMaxOrphanReadBytes = 1 << 20;

@@ -29,6 +29,8 @@ std::vector<Metric> ListServiceMetrics(const ServiceReport& service) {
       {"service", "workers", "Workers of those registrations", false, service.worker_count},
       {"service", "running_calls", "Calls that hold a worker", false, service.running_count},
       {"service", "queued_calls", "Calls that wait for a worker", false, service.queued_count},
+      {"service", "stuck_workers", "Workers that still run a call 1 s after its timeout", false,
+       service.stuck_worker_count},
       {"service", "is_stalled", "1 while no worker finishes its call", false, service.is_stalled},
       {"service", "is_outlier", "1 while leads avoid the service here", false, service.is_outlier},
       {"service", "mean_queue_time_ns", "Recent calls' wait for a worker", false,

@@ -2,6 +2,7 @@
 // timeout. Each connection carries one request, of which only the method and the path matter.
 #include "runtime/metrics_server.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -30,6 +31,29 @@ std::string FormatHttpResponse(std::string_view status, std::string_view body,
       status, body.size(), includes_body ? body : "");
 }
 
+// A stuck service fails only its own check, because the host is still ready for the other jobs.
+std::string DescribeStuckServices(const std::vector<ServiceReport>& services) {
+  std::string text;
+  for (const ServiceReport& service : services) {
+    if (service.stuck_worker_count == 0) continue;
+    text +=
+        fmt::format("; service \"{}\" has {} of {} workers stuck", absl::CHexEscape(service.name),
+                    service.stuck_worker_count, service.worker_count);
+  }
+  return text;
+}
+
+std::optional<std::string> FindServiceProblem(const std::vector<ServiceReport>& services,
+                                              std::string_view name) {
+  bool is_served = false;
+  for (const ServiceReport& service : services) {
+    if (service.name != name || service.worker_count == 0) continue;
+    if (service.stuck_worker_count >= service.worker_count) return "the service is stuck";
+    is_served = true;
+  }
+  return is_served ? std::nullopt : std::optional("the service has no worker here");
+}
+
 // Returns an empty string while a scrape waits for the node's peers. Only its first call confirms
 // them, and sets `scrape_expiry`.
 std::string BuildHttpResponse(const std::string& header, const MetricsSource& source,
@@ -46,15 +70,22 @@ std::string BuildHttpResponse(const std::string& header, const MetricsSource& so
     if (snapshot && snapshot->has_pending_repairs && Clock::now() < *scrape_expiry) return "";
     return FormatHttpResponse("200 OK", FormatPrometheusText(snapshot), includes_body);
   }
-  if (path != "/health") {
-    return FormatHttpResponse("404 Not Found", "try /metrics or /health\n", includes_body);
+  constexpr std::string_view kServicePrefix = "/health/";
+  if (path != "/health" && !path.starts_with(kServicePrefix)) {
+    return FormatHttpResponse("404 Not Found", "try /metrics, /health or /health/SERVICE\n",
+                              includes_body);
   }
   const std::optional<MetricsSnapshot> snapshot = source(/*confirms_peers=*/false);
-  const std::optional<std::string> problem =
+  std::optional<std::string> problem =
       snapshot ? snapshot->health_problem : "the event loop does not answer";
+  if (snapshot && !problem && path.starts_with(kServicePrefix))
+    problem = FindServiceProblem(snapshot->services, path.substr(kServicePrefix.size()));
   return FormatHttpResponse(
       problem ? "503 Service Unavailable" : "200 OK",
-      problem.value_or("ok") + (snapshot ? snapshot->health_notes : "") + '\n', includes_body);
+      problem.value_or("ok") +
+          (snapshot ? snapshot->health_notes + DescribeStuckServices(snapshot->services) : "") +
+          '\n',
+      includes_body);
 }
 
 class HttpConnection {

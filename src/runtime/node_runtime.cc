@@ -246,14 +246,16 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         // lead's answer would put a watcher's deadline too late. This thread can be
         // descheduled within a batch.
         now_ = Clock::now();
+        lateness_.RecordEvent(datagram.arrival, now_);
         if (datagram.peer == kUnknownHost) return HandleJoinRequest(datagram);
         const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence,
                                     datagram.datagram_count};
         if (Prober::IsProbe(datagram.plaintext)) {
           has_only_messages_ = false;
           if (node_->AcceptDatagram(now_, origin))
-            prober_.HandleDatagram(*link_, datagram,
-                                   [this](HostAction action) { return TakeRemoteAction(action); });
+            prober_.HandleDatagram(
+                *link_, datagram, [this](HostAction action) { return TakeRemoteAction(action); },
+                [this](const ServiceQuery& query) { return TakeServiceSnapshot(query); });
           return;
         }
         if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
@@ -273,6 +275,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
 
   now_ = Clock::now();
   outcome_history_.AddTimerLateness(node_timeout_, now_);
+  lateness_.RecordEvent(node_timeout_, now_);
   node_timeout_ =
       std::exchange(has_only_messages_, true) ? node_->PollAfterMessages(now_) : node_->Poll(now_);
   const Time link_timeout = link_->Flush(Clock::now());

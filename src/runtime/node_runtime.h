@@ -15,6 +15,7 @@
 #include "runtime/client_server.h"
 #include "runtime/data_directory.h"
 #include "runtime/disk_faults.h"
+#include "runtime/lateness_meter.h"
 #include "runtime/metrics.h"
 #include "runtime/outcome_history.h"
 #include "runtime/payload_loader.h"
@@ -134,7 +135,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
     payload_loader_.StartRead(read);
   }
   void RecordOutcome(const OutcomeRecord& record) override {
-    outcome_statistics_.AddOutcome(record);
+    outcome_statistics_.AddOutcome(now_, record);
     outcome_history_.AddOutcome(now_, record);
   }
   void LogWarning(std::string_view message) override;
@@ -187,6 +188,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
                                              const std::string& arguments_json);
   // For the command of another host; see Prober.
   HostReport TakeRemoteAction(HostAction action);
+  ServiceSnapshot TakeServiceSnapshot(const ServiceQuery& query);
+  // Executes AdminCommand::kListOutliers for the user `uid`.
+  LeadReport ListOutliers(uint32_t uid, const nlohmann::json& arguments);
   Result<> SetDiskFaults(const nlohmann::json& arguments);
   [[nodiscard]] nlohmann::json GetInfo(uint32_t uid) const;
   [[nodiscard]] std::vector<Metric> CollectMetrics() const;
@@ -221,6 +225,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   std::vector<ipc::ReplyMessage> local_replies_;
   OutcomeStatistics outcome_statistics_;
   OutcomeHistory outcome_history_;
+  LatenessMeter lateness_;
   std::optional<SeedResponse> last_seed_;
   std::string joiner_settings_;
   Time next_join_refusal_time_;

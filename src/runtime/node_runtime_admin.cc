@@ -21,10 +21,10 @@ constexpr double kMinDiskBytesPerSecond = 1e5;
 void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                                      const std::string& arguments_json) {
   has_only_messages_ = false;
-  const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
-                         command == AdminCommand::kListOutcomes ||
-                         command == AdminCommand::kConfirmPeers ||
-                         command == AdminCommand::kListDirectory;
+  const bool is_public =
+      command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
+      command == AdminCommand::kListOutcomes || command == AdminCommand::kConfirmPeers ||
+      command == AdminCommand::kListDirectory || command == AdminCommand::kListOutliers;
   if (!is_public && uid != 0 && uid != geteuid()) {
     return clients_->SendAdminReply(
         handle, MakeError(ErrorCode::kPermissionDenied,
@@ -79,6 +79,8 @@ Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminComma
     case AdminCommand::kListOutcomes:
       return outcome_history_.ListOutcomes(Clock::now(), uid,
                                            nlohmann::json::parse(arguments_json));
+    case AdminCommand::kListOutliers:
+      return nlohmann::json(ListOutliers(uid, nlohmann::json::parse(arguments_json)));
     case AdminCommand::kConfirmPeers:
       node_->ConfirmPeers(Clock::now());
       return make_empty();
@@ -113,6 +115,47 @@ HostReport NodeRuntime::TakeRemoteAction(HostAction action) {
   if (const std::optional<AdminCommand> command = GetAdminCommand(action))
     COFLOW_CHECK(ExecuteAdminCommand(geteuid(), *command, {}).has_value());
   return MakeHostReport(GetInfo(geteuid()));
+}
+
+ServiceSnapshot NodeRuntime::TakeServiceSnapshot(const ServiceQuery& query) {
+  now_ = Clock::now();
+  node_->AdvanceTime(now_);
+  const LatenessMeter::Lateness lateness = lateness_.GetLateness(now_);
+  ServiceSnapshot state{
+      .node_delay_ns = lateness.recurring.count(),
+      .max_node_delay_ns = lateness.maximum.count(),
+      .callback_delay_ns =
+          outcome_statistics_.FindCallbackDelay(now_, query.name).value_or(Duration(-1)).count()};
+  const NodeMetrics metrics = node_->GetMetrics();
+  if (metrics.egress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath))
+    state.path_mbps =
+        std::max<uint64_t>(metrics.egress_capacity_bytes_per_second * 8 / 1'000'000, 1);
+  for (const ServiceReport& service : node_->ListServices()) {
+    if (service.name != query.name ||
+        (query.owner_uid != kAnyOwner && query.owner_uid != service.owner_uid))
+      continue;
+    state.worker_count += service.worker_count;
+    state.running_count += service.running_count;
+    state.queued_count += service.queued_count;
+    state.stuck_worker_count += service.stuck_worker_count;
+    state.is_faulty |= service.is_faulty;
+    state.queue_time_ns = std::max(state.queue_time_ns, service.mean_queue_time.count());
+    state.handler_time_ns = std::max(state.handler_time_ns, service.mean_handler_time.count());
+  }
+  return state;
+}
+
+LeadReport NodeRuntime::ListOutliers(uint32_t uid, const nlohmann::json& arguments) {
+  auto query = arguments.at("query").get<ServiceQuery>();
+  if (uid != 0 && uid != geteuid()) query.owner_uid = uid;
+  std::vector<ServiceIdentity> services;
+  for (const nlohmann::json& version : arguments.at("versions"))
+    services.push_back({version.at("owner_uid"), query.name, version.at("version")});
+  LeadReport report{.state = TakeServiceSnapshot(query)};
+  report.summary = outcome_history_.SummarizeStragglers(now_, uid, query.name);
+  for (const auto& [host, is_service, is_shared, delay] : node_->ListOutliers(services))
+    report.avoided_hosts.push_back({host, is_service, is_shared, delay.count()});
+  return report;
 }
 
 Result<> NodeRuntime::SetDiskFaults(const nlohmann::json& arguments) {
@@ -202,6 +245,7 @@ Result<> NodeRuntime::StartMetrics() {
     auto promise = std::make_shared<std::promise<MetricsSnapshot>>();
     auto future = promise->get_future();
     tasks_.Post([this, promise, confirms_peers] {
+      node_->AdvanceTime(now_);
       if (confirms_peers) node_->ConfirmPeers(Clock::now());
       const NodeMetrics node = node_->GetMetrics();
       std::optional<std::string> problem =

@@ -3,6 +3,24 @@
 namespace coflow {
 namespace {
 
+constexpr Duration kMaxCallbackDelayAge = std::chrono::seconds(10);
+
+// The rest of a name identifies one process, and would soon use up the user's labels.
+std::string_view GetServiceLabel(std::string_view service) {
+  return service.substr(0, service.find('#'));
+}
+
+void AddGatherOutcome(Time now, const OutcomeRecord& record, OutcomeGroup& group) {
+  if (record.miss_reason != MissReason::kCancelled && record.flow_count > 0)
+    group.coverage.AddValue(1.0 * record.delivered_flow_count / record.flow_count);
+  if (record.last_reply) group.last_replies.AddTiming(record.last_reply->timing);
+  // The client is not trusted.
+  const Duration delay = std::clamp(record.callback_delay, Duration::zero(), kMaxGatherTimeout);
+  group.callback_delay.AddValue(std::chrono::duration<double>(delay).count());
+  group.callback_lateness.RecordEvent(now - delay, now);
+  group.end_time = now;
+}
+
 // Prometheus computes no increase for the first sample of a series, so every reason starts at zero.
 OutcomeGroup CreateOutcomeGroup(std::optional<uint32_t> uid, bool is_gather,
                                 std::string_view service) {
@@ -19,17 +37,29 @@ OutcomeGroup CreateOutcomeGroup(std::optional<uint32_t> uid, bool is_gather,
 
 }  // namespace
 
-void OutcomeStatistics::AddOutcome(const OutcomeRecord& record) {
+void TimingSums::AddTiming(const ShardTiming& timing) {
+  ++count;
+  request_delay_us += timing.request_delay_us;
+  network_time_us += timing.network_time_us;
+  host_delay_us += timing.host_delay_us;
+  queue_time_us += timing.queue_time_us;
+  handler_time_us += timing.handler_time_us;
+}
+
+void OutcomeStatistics::AddOutcome(Time now, const OutcomeRecord& record) {
   OutcomeGroup& group = FindOrAddGroup(record);
-  ++group.count_by_reason[record.miss_reason];
+  const MissReason reason = GetCountedReason(record);
+  ++group.count_by_reason[reason];
+  if (group.is_gather) AddGatherOutcome(now, record, group);
   group.delivered_bytes += record.delivered_bytes;
   if (record.demoted_after) ++group.demoted_count;
-  if (record.admitted_after && record.miss_reason == MissReason::kDeadline)
-    ++group.admitted_late_count;
+  if (record.admitted_after && reason == MissReason::kDeadline) ++group.admitted_late_count;
   if (!IsSuccess(record)) return;
   const std::chrono::duration<double> latency = record.finished_after;
   group.latency.AddValue(latency.count());
-  group.slack.AddValue(std::max(0.0, 1 - latency / record.timeout));
+  const std::chrono::duration<double> wait =
+      record.sufficient_after.value_or(record.finished_after);
+  group.slack.AddValue(std::max(0.0, 1 - wait / record.timeout));
 }
 
 OutcomeGroup& OutcomeStatistics::FindOrAddGroup(const OutcomeRecord& record) {
@@ -40,14 +70,26 @@ OutcomeGroup& OutcomeStatistics::FindOrAddGroup(const OutcomeRecord& record) {
     if (!user.stored) user.stored = CreateOutcomeGroup(uid, false, "");
     return *user.stored;
   }
-  // The rest of a name identifies one process, and would soon use up the user's labels.
-  const auto name = std::string_view(record.service).substr(0, record.service.find('#'));
+  const std::string_view name = GetServiceLabel(record.service);
   auto group = user.gathers.find(name);
   if (group != user.gathers.end()) return group->second;
   const std::string_view service = uid && user.gathers.size() < kMaxServicesPerUser ? name : "";
   group = user.gathers.find(service);
   if (group != user.gathers.end()) return group->second;
   return user.gathers.emplace(service, CreateOutcomeGroup(uid, true, service)).first->second;
+}
+
+std::optional<Duration> OutcomeStatistics::FindCallbackDelay(Time now,
+                                                             std::string_view service) const {
+  std::optional<Duration> delay;
+  for (const auto& [uid, user] : users_) {
+    for (const auto& [label, group] : user.gathers) {
+      if ((service.empty() || label == GetServiceLabel(service)) &&
+          group.end_time > now - kMaxCallbackDelayAge)
+        delay = std::max(delay, std::optional(group.callback_lateness.GetLateness(now).recurring));
+    }
+  }
+  return delay;
 }
 
 std::vector<OutcomeGroup> OutcomeStatistics::ListGroups() const {

@@ -6,6 +6,7 @@
 
 #include "base/histogram.h"
 #include "core/outcome_record.h"
+#include "runtime/lateness_meter.h"
 
 namespace coflow {
 
@@ -13,6 +14,21 @@ inline constexpr std::array kLatencyBoundsSeconds{0.0005, 0.001, 0.002, 0.005, 0
                                                   0.05,   0.1,   0.2,   0.5,   1.0,  5.0,
                                                   20.0,   60.0,  300.0, 1800.0};
 inline constexpr std::array kSlackBounds{0.05, 0.1, 0.25, 0.5, 0.75, 0.9};
+inline constexpr std::array kCoverageBounds{0.0, 0.5, 0.8, 0.9, 0.95, 0.99, 0.999};
+inline constexpr std::array kCallbackDelayBoundsSeconds{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02,
+                                                        0.05,   0.1,   0.2,   0.5,   1.0};
+
+// The sums of the parts of ShardTimings.
+struct TimingSums {
+  void AddTiming(const ShardTiming& timing);
+
+  uint64_t count = 0;
+  uint64_t request_delay_us = 0;
+  uint64_t network_time_us = 0;
+  uint64_t host_delay_us = 0;
+  uint64_t queue_time_us = 0;
+  uint64_t handler_time_us = 0;
+};
 
 // The outcomes that share one set of labels.
 struct OutcomeGroup {
@@ -20,14 +36,22 @@ struct OutcomeGroup {
   bool is_gather = false;
   std::string service;  // Empty for stored coflows, and for the services past the limit.
 
-  std::map<MissReason, uint64_t> count_by_reason;  // kNone counts the complete coflows.
+  std::map<MissReason, uint64_t>
+      count_by_reason;  // By GetCountedReason; kNone counts the complete coflows.
   uint64_t demoted_count = 0;
   uint64_t admitted_late_count = 0;
   uint64_t delivered_bytes = 0;
-  // These two count the coflows that were complete, or stopped with enough replies. Slack is the
-  // share of the timeout that was left.
+  // These two count the successes. Slack is the share of the timeout that was left when the
+  // coflow had all that it required.
   Histogram latency{kLatencyBoundsSeconds};
   Histogram slack{kSlackBounds};
+
+  // The rest is only for gathers.
+  Histogram coverage{kCoverageBounds};  // The share of the shards that replied, unless cancelled.
+  Histogram callback_delay{kCallbackDelayBoundsSeconds};
+  TimingSums last_replies;
+  LatenessMeter callback_lateness;
+  Time end_time = Time::min();  // Of the latest.
 };
 
 class OutcomeStatistics {
@@ -37,8 +61,10 @@ class OutcomeStatistics {
   static constexpr size_t kMaxUserCount = 16;
   static constexpr size_t kMaxServicesPerUser = 16;
 
-  void AddOutcome(const OutcomeRecord& record);
+  void AddOutcome(Time now, const OutcomeRecord& record);
   [[nodiscard]] std::vector<OutcomeGroup> ListGroups() const;
+  // The highest recurring delay of the users who have recently called `service`, or any service.
+  [[nodiscard]] std::optional<Duration> FindCallbackDelay(Time now, std::string_view service) const;
 
  private:
   struct UserGroups {

@@ -64,6 +64,28 @@ class FamilyList {
   std::map<std::string, size_t> index_by_name_;
 };
 
+void AddGatherMetrics(FamilyList& families, const OutcomeGroup& group, const Labels& labels) {
+  families.AddHistogram("coflow_coverage_ratio", "Share of a gather's shards that replied",
+                        group.coverage, labels);
+  families.AddHistogram("coflow_callback_delay_seconds",
+                        "How long results waited for the caller and its callbacks",
+                        group.callback_delay, labels);
+  const TimingSums& sums = group.last_replies;
+  families.AddMetric({"node", "last_replies", "Gathers that had a reply", true, sums.count},
+                     labels);
+  for (const auto& [part, time_us] : {std::pair("request_delay", sums.request_delay_us),
+                                      {"network", sums.network_time_us},
+                                      {"host_delay", sums.host_delay_us},
+                                      {"queue", sums.queue_time_us},
+                                      {"handler", sums.handler_time_us}}) {
+    Labels part_labels = labels;
+    part_labels.push_back({"part", part});
+    families.AddMetric({"node", "last_reply_ns", "Where the time of their last replies went", true,
+                        1000 * time_us},
+                       std::move(part_labels));
+  }
+}
+
 void AddOutcomeGroup(FamilyList& families, const OutcomeGroup& group) {
   // A service's name may be any bytes, and one label that is not UTF-8 fails a whole scrape.
   const Labels labels{{"api", group.is_gather ? "gather" : "stored"},
@@ -87,6 +109,7 @@ void AddOutcomeGroup(FamilyList& families, const OutcomeGroup& group) {
   families.AddHistogram("coflow_slack_ratio",
                         "Share of the timeout that successful coflows had left", group.slack,
                         labels);
+  if (group.is_gather) AddGatherMetrics(families, group, labels);
 }
 
 // A gauge that holds a Bottleneck becomes one series for each resource, of which one is 1.

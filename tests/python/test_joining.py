@@ -110,6 +110,20 @@ def test_gather_on_a_listed_host_names_joiners(cluster, cluster_directory):
             wait_until(lambda: "2 hosts" in cluster.run_cli(1, "gather", "search", "leaf").stderr)
 
 
+def test_doctor_and_peers_on_a_listed_host_probe_joiners(cluster, cluster_directory):
+    cluster_file = tomllib.loads((cluster_directory / "cluster.toml").read_text())
+    arguments = cluster_file["hosts"][0]["address"], cluster_directory / "cluster.key"
+    with coflow.Client.join_cluster(*arguments, name="leaf") as joiner:
+        serve_shards(joiner, [4])
+        wait_until(lambda: "3 of 3 answered" in cluster.run_cli(1, "doctor").stdout)
+        output = cluster.run_cli(1, "doctor", "--timeout", "30s", "--json").stdout
+        findings = {item["check"]: item["severity"] for item in json.loads(output)["findings"]}
+        assert findings["keys"] == findings["settings"] == "ok"
+        output = cluster.run_cli(1, "peers", "--service=search", "--timeout=30s", "--json").stdout
+        states = {row["host"]: row["state"] for row in json.loads(output)["hosts"]}
+        assert (states["leaf"]["worker_count"], states["host2"]["worker_count"]) == (1, 0)
+
+
 def test_shards_reports_too_few_replicas(joiners):
     assert joiners.run_cli("first", "shards", "search").returncode == 7
     with (

@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 
 import pytest
@@ -107,6 +108,50 @@ def test_service_histograms_separate_queue_time_from_handler_time(fetch_page, le
     assert samples[f'coflow_service_handler_time_seconds_bucket{{{labels},le="0.02"}}'] == "0"
     gathers = f'api="gather",user="{os.geteuid()}",service="test"'
     assert samples[f'coflow_outcomes_total{{{gathers},miss_reason="none"}}'] == "1"
+
+
+def test_gather_with_its_required_replies_is_no_failure(fetch_page, run_cli, lead, senders):
+    senders[0].serve("search", lambda request: b"hits")
+    gather = lead.gather("search", [1, 1, 1, 2], timeout=TIMEOUT, required_reply_count=3)
+    assert gather.wait().miss_reason == coflow.MissReason.SHARD_FAILED
+
+    lines = fetch_page("/metrics")[1].splitlines()
+    samples = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    labels = f'api="gather",user="{os.geteuid()}",service="search"'
+    assert samples[f'coflow_outcomes_total{{{labels},miss_reason="enough_replies"}}'] == "1"
+    assert samples[f'coflow_outcomes_total{{{labels},miss_reason="shard_failed"}}'] == "0"
+    assert samples[f"coflow_coverage_ratio_sum{{{labels}}}"] == "0.75"
+    assert samples[f"coflow_last_replies_total{{{labels}}}"] == "1"
+    assert run_cli("explain") == "no recent miss\n"
+
+
+def test_stuck_service_shows_in_health_doctor_peers_and_metrics(cluster, fetch_page, lead):
+    has_started, may_return = threading.Event(), threading.Event()
+
+    def block(request):
+        has_started.set()
+        may_return.wait()
+        return b"hits"
+
+    assert fetch_page("/health/search")[0] == 503
+    lead.serve("search", block)
+    wait_until(lambda: fetch_page("/health/search") == (200, "ok\n"))
+    try:
+        wait_until(lambda: lead.gather("search", [0], timeout=0.5).wait() and has_started.is_set())
+        note = '; service "search" has 1 of 1 workers stuck\n'
+        wait_until(lambda: fetch_page("/health") == (200, "ok" + note))
+        assert fetch_page("/health/search") == (503, "the service is stuck" + note)
+        assert re.search(r"(?m)^coflow_service_stuck_workers\{.*\} 1$", fetch_page("/metrics")[1])
+        doctor = cluster.run_cli(0, "doctor")
+        assert doctor.returncode == 11
+        assert re.search(r'failure +services +service "search" .* is stuck', doctor.stdout)
+        peers_command = ("peers", "--service", "search")
+        wait_until(
+            lambda: re.search("host0 +stuck_service", cluster.run_cli(1, *peers_command).stdout)
+        )
+    finally:
+        may_return.set()
+    wait_until(lambda: fetch_page("/health/search") == (200, "ok\n"))
 
 
 def test_alert_rules_and_docs_use_only_exported_metrics(fetch_page, lead):

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/request_prefix.h"
 #include "core/gather/gather_tuning.h"
 #include "core/gather/reply_timing.h"
 
@@ -448,11 +449,14 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   shard.receiver.reset();
   if (!result) shard.lateness = std::max(services_.now - shard.GetDueTime({}), Duration::zero());
   FinishTiming(shard, GetAge() - services_.socket_delay);
-  last_shard_ = &shard;
   if (result) {
+    last_shard_ = &shard;
+    if (2 * table_.GetCount(ShardState::kDelivered) <= table_.GetSize() + 1)
+      typical_shard_ = &shard;
     ++services_.metrics.flows_verified;
     if (missing_required_count_ > 0) {
-      --missing_required_count_;
+      if (--missing_required_count_ == 0 && services_.now < request_.deadline)
+        sufficient_after_ = GetAge();
       required_wait_ = std::max(required_wait_, GetAge() - shard.optional_wait);
     }
     delivered_bytes_ += (*result)->GetSize();
@@ -718,12 +722,26 @@ void Gather::ReportVersions() {
   progress_.versions = {request_.served_version.value_or(""), *tree_version_};
 }
 
+uint64_t Gather::GetShardId(const Shard& shard) const {
+  if (request_.IsById()) return request_.shard_ids[shard.index];
+  Bytes request =
+      request_.requests[request_.requests.size() > 1 ? shard.index : 0]->GetResidentBytes();
+  const Result<RequestHeader> header = DecodeRequestHeader(request, shard.index);
+  return header ? header->shard_id.value_or(shard.index) : shard.index;
+}
+
+std::optional<TimedReply> Gather::DescribeReply(const Shard* shard) const {
+  if (shard == nullptr) return std::nullopt;
+  return TimedReply{GetShardId(*shard), shard->host, shard->timing};
+}
+
 void Gather::RecordOutcome() {
   const bool is_complete = miss_reason_ == MissReason::kNone;
   NodeMetrics& metrics = services_.metrics;
-  ++(is_complete                             ? metrics.gathers_completed
-     : miss_reason_ == MissReason::kDeadline ? metrics.gathers_missed
-                                             : metrics.gathers_stopped);
+  const bool has_missed = miss_reason_ == MissReason::kDeadline && !sufficient_after_;
+  ++(is_complete  ? metrics.gathers_completed
+     : has_missed ? metrics.gathers_missed
+                  : metrics.gathers_stopped);
   const Time start_time = request_.deadline - request_.timeout;
   absl::InlinedVector<SlowFlow, kMaxSlowFlowCount> slow_flows;
   for (const Shard& shard :
@@ -731,7 +749,7 @@ void Gather::RecordOutcome() {
     if ((shard.state == ShardState::kDelivered) == is_complete &&
         slow_flows.size() < kMaxSlowFlowCount) {
       slow_flows.push_back(table_.DescribeShard(shard, start_time));
-      if (request_.IsById()) slow_flows.back().id = request_.shard_ids[shard.index];
+      slow_flows.back().id = GetShardId(shard);
     }
   }
   if (request_.parent_call_id != 0)
@@ -758,7 +776,13 @@ void Gather::RecordOutcome() {
        .delivered_bytes = delivered_bytes_,
        .retry_count = monitor_.GetRetryCount(),
        .hedge_count = switcher_.GetHedgeCount(),
-       .slow_flows = slow_flows});
+       .slow_flows = slow_flows,
+       .client_id = handle_.client,
+       .callback_delay = request_.callback_delay,
+       .loss_count = monitor_.GetLossCount(),
+       .sufficient_after = sufficient_after_,
+       .typical_reply = DescribeReply(typical_shard_),
+       .last_reply = DescribeReply(last_shard_)});
 }
 
 }  // namespace coflow

@@ -141,6 +141,9 @@ class Gather final : private InboundGroup {
   void NotifyPausedSenders();
   // Adds the versions to the next report, unless the caller has them.
   void ReportVersions();
+  // The id that the shard's handler sees.
+  [[nodiscard]] uint64_t GetShardId(const Shard& shard) const;
+  [[nodiscard]] std::optional<TimedReply> DescribeReply(const Shard* shard) const;
   void RecordOutcome();
 
   GatherResources& resources_;
@@ -182,7 +185,9 @@ class Gather final : private InboundGroup {
   uint32_t missing_required_count_ = CountRequiredReplies(request_, table_.GetSize());
   Duration required_wait_{};
   uint64_t delivered_bytes_ = 0;
-  const Shard* last_shard_ = nullptr;  // The last one that got a result.
+  std::optional<Duration> sufficient_after_;  // These three are those of the OutcomeRecord.
+  const Shard* typical_shard_ = nullptr;
+  const Shard* last_shard_ = nullptr;
 };
 
 }  // namespace coflow

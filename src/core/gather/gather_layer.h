@@ -53,6 +53,7 @@ class GatherLayer {
   void ListHotState(CacheLineList& list) const;
   void FillGauges(NodeMetrics& metrics) const;
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
+  [[nodiscard]] const OutlierTable& GetOutliers() const { return outliers_; }
 
  private:
   // The version of the tree that `request` is part of. A nested gather may choose it only if the

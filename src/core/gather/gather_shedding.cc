@@ -86,7 +86,9 @@ void ReportShedGather(NodeServices& services, RequestHandle handle, const Query&
                                       .finished_after = age,
                                       .demoted_after = age,
                                       .demotion_cause = &cause,
-                                      .flow_count = static_cast<uint32_t>(request.shards.size())});
+                                      .flow_count = static_cast<uint32_t>(request.shards.size()),
+                                      .client_id = handle.client,
+                                      .callback_delay = request.callback_delay});
 }
 
 void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& request,

@@ -148,6 +148,7 @@ void LossRecovery::RecordLoss(Shard& shard, bool is_request_lost) {
   // A retry that overtakes a slow relay proves no loss.
   if (std::exchange(shard.is_relay_bypassed, false)) return;
   has_lost_reply_ |= !is_request_lost;
+  ++loss_count_;
   ++services_.metrics.losses_proven;
   model_.retry_budget.RecordLoss();
 }

@@ -34,6 +34,7 @@ class LossRecovery {
   // True once so few shards lack a reply that even those that are known to run may be retried.
   [[nodiscard]] bool IsInTail() const;
   [[nodiscard]] uint32_t GetRetryCount() const { return retry_count_; }
+  [[nodiscard]] uint32_t GetLossCount() const { return loss_count_; }
 
  private:
   [[nodiscard]] Time ComputeRetryTime(const Shard& shard, ResponseTimeouts timeouts) const;
@@ -58,6 +59,7 @@ class LossRecovery {
   Time next_round_time_;
   uint32_t bypass_count_ = 0;
   uint32_t retry_count_ = 0;
+  uint32_t loss_count_ = 0;
   bool lacks_tokens_ = false;
   bool has_lost_reply_ = false;
 };

@@ -1,5 +1,7 @@
 #include "core/gather/outlier_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace coflow {
 namespace {
 
@@ -55,6 +57,23 @@ double OutlierTable::GetLateHostShare() const {
 size_t OutlierTable::CountOutliers() const {
   return std::ranges::count_if(entries_,
                                [&](const auto& entry) { return Find(entry.first).has_value(); });
+}
+
+std::vector<OutlierReport> OutlierTable::ListOutliers(
+    std::span<const ServiceIdentity> services) const {
+  absl::flat_hash_set<ServiceKey> service_keys;
+  for (const auto& [owner_uid, name, version] : services)
+    service_keys.insert(ComputeServiceKey(owner_uid, name, version));
+  std::vector<OutlierReport> reports;
+  for (const OutlierKey& key : keys_) {
+    const Entry& entry = entries_.at(key);
+    if (IsRecent(entry.GetTime() + entry.lifetime) &&
+        (!key.service || service_keys.contains(*key.service))) {
+      reports.push_back({key.host, key.service.has_value(),
+                         IsRecent(entry.shared_time + entry.lifetime), entry.delay});
+    }
+  }
+  return reports;
 }
 
 void OutlierTable::ReportSelf(std::optional<ServiceKey> service, Duration delay, bool is_lasting) {

@@ -12,6 +12,7 @@
 #include <deque>
 
 #include "core/gather/gather_tuning.h"
+#include "core/outlier_report.h"
 #include "core/peer/peers.h"
 
 namespace coflow {
@@ -78,6 +79,9 @@ class OutlierTable {
   [[nodiscard]] bool AreMostHostsLate() const { return GetLateHostShare() > 0.5; }
   [[nodiscard]] double GetLateHostShare() const;
   [[nodiscard]] size_t CountOutliers() const;
+  // The hosts that are outliers or have just been, and the same for `services` on any host.
+  [[nodiscard]] std::vector<OutlierReport> ListOutliers(
+      std::span<const ServiceIdentity> services) const;
 
   void HandleFrame(HostId peer, const OutlierFrame& frame);
   // The encoded frame for a datagram to `peer` that has `room` bytes left. It is empty while there

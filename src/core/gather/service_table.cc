@@ -256,6 +256,7 @@ std::vector<ServiceReport> ServiceTable::ListServices() const {
       service.pool.FillReport(report);
       report.shard_count += options.shard_ids.size();
       report.queued_count += service.queue.GetSize();
+      report.is_faulty |= service.health.IsFaulty();
       report.is_stalled |= service.health.IsStalled();
       report.is_outlier |= service.health.IsOutlier();
     }

@@ -45,6 +45,7 @@ class ShardMonitor {
   // True if the last check found that no host of an unfinished shard responds.
   [[nodiscard]] bool AreAllShardsSilent() const { return are_all_shards_silent_; }
   [[nodiscard]] uint32_t GetRetryCount() const { return losses_.GetRetryCount(); }
+  [[nodiscard]] uint32_t GetLossCount() const { return losses_.GetLossCount(); }
 
  private:
   void RecordLoss(Shard& shard, bool is_request_lost);

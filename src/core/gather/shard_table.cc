@@ -68,6 +68,7 @@ SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
             .stage = shard.progress_stage,
             .request_count = shard.request_count};
   }
+  flow.first_host = shard.first_host;
   if (shard.last_error) flow.error = *shard.last_error;
   for (const HostId host : ListReplicas(shard, shard.chosen_replicas)) {
     if (host == flow.sender) continue;

@@ -322,9 +322,16 @@ Duration WorkerPool::EstimateRemainingTime(const Call& call) const {
 }
 
 void WorkerPool::FillReport(ServiceReport& report) const {
+  absl::flat_hash_map<const Registration*, uint32_t> stuck_counts;
+  for (const auto& [call_id, delivery] : deliveries_) {
+    if (delivery.holds_worker && !delivery.registration->is_retired &&
+        services_.now > delivery.time + delivery.timeout + kStuckWorkerDelay)
+      ++stuck_counts[delivery.registration];
+  }
   for (const Registration& registration : registrations_) {
     const uint32_t running_count = std::min(registration.held_count, registration.worker_count);
     ++report.process_count;
+    report.stuck_worker_count += std::min(stuck_counts[&registration], running_count);
     report.running_count += running_count;
     report.queued_count += registration.held_count - running_count;
   }

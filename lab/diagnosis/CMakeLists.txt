@@ -1,0 +1,2 @@
+add_executable(planted_job planted_job.cc)
+target_link_libraries(planted_job PRIVATE coflow_client)
