@@ -158,6 +158,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [The independent promise check](promise-check.md)
 - [The promise check on real processes](promise-check-processes.md)
 - [The check with an operator](operator-check.md)
+- [The checks before release 0.7.0](release-checks.md)
 - [The review of the changed fault tests](changed-fault-tests.md)
 - [Sanitizers and the cost of CI](sanitizers.md)
 

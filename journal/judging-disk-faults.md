@@ -18,7 +18,7 @@ was also an undetectable one, and nobody ran a remedy.
 | Snapshot every disk at each disk fault and failed read, and read them only to judge a failure | Chosen. Pages are shared, so a seed without a failed read pays only for the snapshots |
 
 An error is now right only if a fault removed the last copy, or if the receiver or the lead had to start a new history or was waiting for that.
-[The checks](../docs/promise-checks.md#expected-errors) has the conditions. The one exemption is an undeclared block-level rollback together with a second disk fault.
+[The checks](../lab/harness/README.md#expected-errors) has the conditions. The one exemption is an undeclared block-level rollback together with a second disk fault.
 
 ## The new checker on the old core
 

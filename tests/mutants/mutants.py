@@ -1,4 +1,4 @@
-"""The planted bugs: at least one for each check of docs/promise-checks.md that a campaign makes."""
+"""The planted bugs: at least one for each check of lab/harness/README.md that a campaign makes."""
 
 from dataclasses import dataclass
 
