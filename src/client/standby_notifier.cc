@@ -259,7 +259,7 @@ void StandbyNotifier::StartTimer(const Timer& timer) {
 void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeReply reply) {
   if (auto* progress = std::get_if<GatherProgress>(&reply)) {
     std::optional<GatherUpdate> update = std::exchange(progress->update, std::nullopt);
-    if (!progress->results.empty()) watcher->handler(std::move(reply));
+    if (!progress->results.empty() || progress->versions) watcher->handler(std::move(reply));
     if (!update) return;
     // The handler of a gather ignores a notice that it does not need.
     const CallbackLock callback_lock;

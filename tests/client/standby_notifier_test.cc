@@ -48,6 +48,19 @@ TEST_F(StandbyNotifierTest, RaisesAtRiskOnceWithoutTheIoThread) {
   EXPECT_THAT(updates_, ElementsAre("pending!", "admitted!", "complete"));
 }
 
+// K1562. The node reports a gather's version only once.
+TEST_F(StandbyNotifierTest, DeliversAVersionThatComesWithoutResults) {
+  std::string version;
+  ReplyHandler handler = [&](const NodeReply& reply) {
+    if (const auto& versions = std::get<GatherProgress>(reply).versions)
+      version = versions->tree_version.GetVersion();
+  };
+  notifier_.WrapHandler(Clock::now(), 1h, Clock::now() + 1h, NoticeMode::kSerialized, handler);
+  handler(GatherProgress{.update = GatherUpdate{.status = Status::kDemoted},
+                         .versions = GatherVersions{"v1", TreeVersion("v1")}});
+  EXPECT_EQ(version, "v1");
+}
+
 TEST_F(StandbyNotifierTest, DeliversAnUnreachableHostAfterItsOwnNotice) {
   const ReplyHandler handler = StartWatch(20ms, Clock::now() + 20ms);
   ASSERT_TRUE(WaitForUpdates(1));
