@@ -21,9 +21,9 @@ type connection struct {
 	handleMutex sync.RWMutex     // Each C call on handle holds it for reading.
 	handle      *C.coflow_client // Nil once it has been freed.
 
-	closeOnce  sync.Once
-	isShutDown chan struct{} // Closed once libcoflow runs no further callback.
-	isClosed   chan struct{}
+	closeOnce sync.Once
+	isClosing chan struct{}
+	isClosed  chan struct{}
 
 	lookupSlots chan struct{} // Limits the threads that FindHost blocks.
 
@@ -121,7 +121,7 @@ func openClient(a *arguments, open func(handle **C.coflow_client) error) (*Clien
 	C.coflow_allow_concurrent_notices(handle)
 	return &Client{&connection{
 		handle:      handle,
-		isShutDown:  make(chan struct{}),
+		isClosing:   make(chan struct{}),
 		isClosed:    make(chan struct{}),
 		lookupSlots: make(chan struct{}, 16),
 		services:    map[*service]struct{}{},
@@ -155,8 +155,8 @@ func (c *Client) Close() error {
 }
 
 func (c *connection) close() {
+	close(c.isClosing)
 	C.coflow_shut_down_client(c.handle)
-	close(c.isShutDown)
 	c.handleMutex.Lock()
 	handle := c.handle
 	c.handle = nil

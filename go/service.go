@@ -192,12 +192,14 @@ func (c *connection) stopServing(name string, version *string, timeout time.Dura
 	return nil
 }
 
-// runAsCallback runs function on the client's I/O thread, and waits for it.
+// runAsCallback runs function on the client's I/O thread, and waits for it. Once Close has started,
+// libcoflow may drop the callback, and runAsCallback may then return nil without running function.
 func (c *connection) runAsCallback(
 	handle *C.coflow_client, function func(*C.coflow_client) error,
 ) error {
+	var once sync.Once
 	result := make(chan error, 1)
-	token := addCallback(func() { result <- function(handle) })
+	token := addCallback(func() { once.Do(func() { result <- function(handle) }) })
 	defer removeCallback(token)
 	code, errno := C.coflow_go_post_callback(handle, token)
 	if err := convertResult(code, errno); err != nil {
@@ -206,8 +208,9 @@ func (c *connection) runAsCallback(
 	select {
 	case err := <-result:
 		return err
-	case <-c.isShutDown:
-		return newError(ErrUnavailable, "the client is closed")
+	case <-c.isClosing:
+		once.Do(func() {}) // Waits for a running function, and prevents a later start.
+		return nil
 	}
 }
 

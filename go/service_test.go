@@ -209,6 +209,29 @@ func TestStopFromHandlersDoesNotWaitForThem(t *testing.T) {
 	}
 }
 
+func TestHandlerMayCallStopServingWhileCloseWaitsForIt(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
+		hasStarted, hasClosed := make(chan struct{}), make(chan struct{})
+		handler := func(context.Context, *coflow.Request) ([]byte, error) {
+			close(hasStarted)
+			for err := error(nil); !errors.Is(err, coflow.ErrUnavailable); time.Sleep(time.Millisecond) {
+				_, err = server.Gather(background, createOptions("absent", 1))
+			}
+			return nil, server.StopServing("stop", 0)
+		}
+		requireSuccess(t, server.Serve("stop", handler, coflow.ServeOptions{}))
+		ctx, cancel := context.WithCancel(background)
+		startGather(ctx, caller, createOptions("stop", 1))
+		receive(t, hasStarted)
+		cancel()
+		go func() {
+			server.Close()
+			close(hasClosed)
+		}()
+		receive(t, hasClosed)
+	})
+}
+
 func TestStopServingCancelsTheHandlersAtItsTimeout(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
 		contexts := serveBlockingShards(t, server)
