@@ -20,11 +20,16 @@ def build_java_command(build_directory: pathlib.Path, *options: str) -> list[obj
     return ["java", *options, f"-Djava.library.path={directory}", "-cp", class_path, "BindingBench"]
 
 
+# The collector then runs only when the heap has reached the limit.
+GO_TUNING = ["env", "GOGC=off", "GOMEMLIMIT=512MiB"]
+
 # The command of each language, for a build directory. The ratios refer to the first that runs.
 LANGUAGES: dict[str, Callable[[pathlib.Path], list[object]]] = {
     "c++": lambda build_directory: [build_directory / "bin/binding_bench"],
     "java": build_java_command,
     "java-arrays": lambda directory: build_java_command(directory, "-Dbench.arrays=true"),
+    "go": lambda directory: [directory / "bin/go_binding_bench"],
+    "go-grpc": lambda directory: [*GO_TUNING, directory / "bin/go_grpc_bench"],
 }
 
 

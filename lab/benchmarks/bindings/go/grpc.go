@@ -31,7 +31,7 @@ const (
 	serverName = "localhost"
 	// No reply waits for a window update, and fixed windows disable the probes of the path.
 	windowSize     = 64 << 20
-	bufferSize     = 256 << 10
+	bufferSize     = 1 << 20
 	maxMessageSize = 16 << 20
 )
 
