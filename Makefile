@@ -154,9 +154,9 @@ check-install: deb
 check-alerts: build-promtool/usr/bin/promtool build-tests
 	$< check rules --lint-fatal packaging/prometheus/alerts.yml
 	$< test rules packaging/prometheus/alerts_test.yml
-	PATH="$(CURDIR)/$(<D):$$PATH" $(CTEST) build -R Python.test_monitoring
+	PATH="$(CURDIR)/$(<D):$$PATH" $(CTEST) build -R 'Python.test_(monitoring|dashboard)'
 
-# The package is unpacked, because installing it would also start a Prometheus server.
+# The package also has the server. It is unpacked, because installing it would start a system service.
 build-promtool/usr/bin/promtool:
 	mkdir -p build-promtool
 	cd build-promtool && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .
