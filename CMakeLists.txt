@@ -12,7 +12,8 @@ file(GLOB component_lists CONFIGURE_DEPENDS
   src/*/CMakeLists.txt lab/*/CMakeLists.txt examples/CMakeLists.txt python/CMakeLists.txt
   java/CMakeLists.txt)
 if(COFLOW_BUILD_TESTS)
-  file(GLOB test_lists CONFIGURE_DEPENDS lab/benchmarks/*/CMakeLists.txt tests/*/CMakeLists.txt)
+  file(GLOB test_lists CONFIGURE_DEPENDS examples/lucene/CMakeLists.txt
+    lab/benchmarks/*/CMakeLists.txt tests/*/CMakeLists.txt)
 endif()
 foreach(list_file IN LISTS component_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)

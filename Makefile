@@ -19,7 +19,7 @@ HALF_JOBS = $$((($(JOBS) + 1) / 2))
 INSTALL_PACKAGES := packaging/install-packages.sh
 CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) $(CTEST_FLAGS) --test-dir
 ALL_OPTIONS := -DCOFLOW_BUILD_TESTS=ON -DCOFLOW_BUILD_PYTHON=ON -DCOFLOW_BUILD_GRPC=ON \
-  -DPython_EXECUTABLE=$(PYTHON)
+  -DCOFLOW_BUILD_JAVA=ON -DPython_EXECUTABLE=$(PYTHON)
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
 # The Go programs link with the library in build, and have no dependency to download.
 GO_ENVIRONMENT := GOPROXY=off GOFLAGS=-buildvcs=false CGO_CFLAGS='-O2 -g -I$(CURDIR)/include' \
@@ -33,13 +33,15 @@ configure = CMAKE_GENERATOR=Ninja cmake -S . -B $(1) --log-level=WARNING \
 # $(call list_files,PATTERNS)
 list_files = git ls-files --cached --others --exclude-standard -- $(1)
 CPP_FILES = $(shell $(call list_files,'*.cc' '*.c' '*.h'))
+JAVA_FILES = $(shell $(call list_files,'*.java'))
 PYTHON_FILES = $(shell $(call list_files,'*.py' '*.pyi'))
 SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
   build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean \
-  build-releases test-known-issues install-dask test-go lint-go build-go-benchmarks
+  build-releases test-known-issues install-dask test-go lint-go build-go-benchmarks java test-java \
+  lint-java
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -50,7 +52,7 @@ demo: build
 	build/bin/coflow bench --workload fanin --hosts $(DEMO_HOSTS)
 
 build-tests:
-	@$(INSTALL_PACKAGES) build test python grpc grpc-test
+	@$(INSTALL_PACKAGES) build test python grpc grpc-test java java-test
 	$(call configure,build,$(ALL_OPTIONS))
 	cmake --build build -j $(JOBS)
 
@@ -79,6 +81,21 @@ build-go-benchmarks: build-tests
 	@$(INSTALL_PACKAGES) go go-grpc
 	cd lab/benchmarks/bindings/go && $(GO_ENVIRONMENT) go build -o $(CURDIR)/build/bin/go_binding_bench
 	cd lab/benchmarks/bindings/go && $(GO_GRPC_ENVIRONMENT) go build -tags grpc -o $(CURDIR)/build/bin/go_grpc_bench
+
+java: build
+	@$(INSTALL_PACKAGES) java
+	$(call configure,build,-DCOFLOW_BUILD_JAVA=ON)
+	cmake --build build -j $(JOBS) --target coflow_java
+
+# `make test` includes these tests.
+test-java: build-tests
+	$(CTEST) build/tests/java
+
+# The build itself fails on javac's warnings, and `make lint` covers the C++ sources.
+lint-java:
+	@$(INSTALL_PACKAGES) lint java-test
+	@clang-format --dry-run --Werror $(JAVA_FILES)
+	@checkstyle -c java/checkstyle.xml $(JAVA_FILES)
 
 # For the scripts that test upgrades. Without the Git history, those report that they cannot run.
 build-releases:
@@ -121,7 +138,7 @@ lint: build-tests
 
 format:
 	@$(INSTALL_PACKAGES) lint
-	@clang-format -i $(CPP_FILES)
+	@clang-format -i $(CPP_FILES) $(JAVA_FILES)
 	@$(PYTHON) -m black --quiet $(PYTHON_FILES)
 
 build-sanitize-address: SANITIZER := address,undefined
@@ -144,7 +161,7 @@ fuzz: build-fuzz
 	$(CTEST) build-fuzz/tests/fuzz
 
 deb:
-	@$(INSTALL_PACKAGES) build python grpc deb
+	@$(INSTALL_PACKAGES) build python grpc java deb
 	JOBS=$(JOBS) packaging/build-deb.sh
 
 check-install: deb

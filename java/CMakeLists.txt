@@ -25,3 +25,6 @@ set_target_properties(coflow_jni PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_B
   CXX_VISIBILITY_PRESET hidden INSTALL_RPATH $ORIGIN/..)
 target_link_libraries(coflow_jni PRIVATE coflow::coflow coflow_jni_headers JNI::JNI)
 add_custom_target(coflow_java DEPENDS coflow_jar coflow_jni)
+
+install(FILES ${PROJECT_BINARY_DIR}/java/coflow.jar DESTINATION ${CMAKE_INSTALL_DATADIR}/java)
+install(TARGETS coflow_jni DESTINATION ${CMAKE_INSTALL_LIBDIR}/jni)

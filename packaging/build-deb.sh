@@ -11,7 +11,7 @@ git ls-files -z --cached --others --exclude-standard |
 cp -r packaging/debian "$source_directory/debian"
 
 # g++ and make are part of build-essential, which Build-Depends must not repeat.
-build_depends=$(packaging/install-packages.sh --list build python grpc | grep -vxE 'g\+\+|make' |
+build_depends=$(packaging/install-packages.sh --list build python grpc java | grep -vxE 'g\+\+|make' |
   paste -sd ,)
 sed "s/@BUILD_DEPENDS@/scdoc,$build_depends/" packaging/debian/control.in \
   >"$source_directory/debian/control"

@@ -6,7 +6,7 @@ set -euo pipefail
 
 source_directory=$(realpath "$(dirname "$0")/..")
 python=${PYTHON:-/usr/bin/python3}
-packages=(coflow coflow-grpc libcoflow0 libcoflow-dev python3-coflow)
+packages=(coflow coflow-grpc libcoflow0 libcoflow-dev libcoflow-java python3-coflow)
 as_root=(env DEBIAN_FRONTEND=noninteractive)
 ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
 apt_get=("${as_root[@]}" apt-get -qq -y -o DPkg::Lock::Timeout=300)
@@ -111,6 +111,10 @@ cp "$source_directory"/tests/capi/{capi_test.c,expect.h} .
 read -ra flags < <(pkg-config --cflags --libs coflow)
 cc -std=c99 capi_test.c "${flags[@]}" -o capi_test
 ./capi_test "${sockets[0]}" "${sockets[1]}"
+
+echo "--- Java"
+"$source_directory"/tests/java/print_example.sh >Hello.java
+COFLOW_SOCKET=${sockets[0]} java -cp /usr/share/java/coflow.jar Hello.java | grep -x 'shard 41 found red fox'
 
 echo "--- Go, as a user other than root"
 mkdir go-consumer

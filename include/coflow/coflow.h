@@ -259,7 +259,7 @@ typedef struct coflow_gather_result {
 } coflow_gather_result;
 
 typedef struct coflow_gather_handle coflow_gather_handle;
-typedef struct coflow_buffer coflow_buffer; /* A reference to the payload of a reply. */
+typedef struct coflow_buffer coflow_buffer; /* A reference to the immutable bytes of a reply. */
 
 /* A handler may block, and may answer `request` later, from any thread. */
 typedef void (*coflow_handler)(void* context, coflow_request* request);
@@ -378,9 +378,8 @@ coflow_error coflow_get_metadata(const coflow_request* request, const coflow_met
 /* Answers with a copy of `data`. It frees `request` even if it fails, and the caller of the gather
  * then gets the error too. */
 coflow_error coflow_reply(coflow_request* request, const void* data, size_t size);
-/* The same without a copy. `data` must not change until `release` runs, which may be NULL. */
-coflow_error coflow_reply_borrowed(coflow_request* request, const void* data, size_t size,
-                                   coflow_release_callback release, void* context);
+/* The same without a copy. The reply has its own reference to the bytes of `buffer`. */
+coflow_error coflow_reply_with_buffer(coflow_request* request, const coflow_buffer* buffer);
 /* Answers with `error` and frees `request`. `message` may be NULL. */
 coflow_error coflow_fail_request(coflow_request* request, coflow_error error, const char* message);
 /* Keeps `request` and all that it points to valid, even after its answer, until a matching call of
@@ -443,6 +442,11 @@ coflow_error coflow_start_gather_shards(coflow_client* client, const coflow_gath
 /* Keeps `result->payload` valid until coflow_free_buffer, even after the client is closed. `result`
  * must be the argument of a running coflow_shard_result_callback. */
 coflow_error coflow_retain_payload(const coflow_shard_result* result, coflow_buffer** buffer);
+/* Refers to `data`, which must not change until `release` runs. `release` may be NULL. A node can
+ * keep a reply until its deadline, and counts only `size`, so `context` should own little other
+ * memory. */
+coflow_error coflow_create_buffer(const void* data, size_t size, coflow_release_callback release,
+                                  void* context, coflow_buffer** buffer);
 /* Accepts NULL. */
 void coflow_free_buffer(coflow_buffer* buffer);
 /* `result` must be the argument of a running coflow_shard_result_callback. */

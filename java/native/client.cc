@@ -1,6 +1,9 @@
 // The native methods that start and end a client.
+#include <bit>
+
 #include "coflow_Native.h"
 #include "jvm.h"
+#include "record.h"
 
 using namespace coflow::jni;
 
@@ -12,36 +15,36 @@ jlong Java_coflow_Native_connect(JNIEnv* env, jclass, jbyteArray socket_path) {
   });
 }
 
-jlong Java_coflow_Native_startEmbedded(JNIEnv* env, jclass, jobject options) {
+jlong Java_coflow_Native_startEmbedded(JNIEnv* env, jclass, jbyteArray options) {
   return RunNativeCall(env, [&] {
-    const FieldReader fields(env, options);
+    RecordReader record(env, options);
+    const char* cluster_file = record.ReadText();
+    const char* host = record.ReadText();
+    const char* data_directory = record.ReadText();
+    const char* socket_path = record.ReadText();
     coflow_client* client = nullptr;
-    ThrowIfFailed(env, coflow_start_embedded(fields.ReadText("clusterFile").Get(),
-                                             fields.ReadText("host").Get(),
-                                             fields.ReadText("dataDirectory").Get(),
-                                             fields.ReadText("socketPath").Get(), &client));
+    ThrowIfFailed(env,
+                  coflow_start_embedded(cluster_file, host, data_directory, socket_path, &client));
     return ToAddress(client);
   });
 }
 
-jlong Java_coflow_Native_joinCluster(JNIEnv* env, jclass, jobject options) {
+jlong Java_coflow_Native_joinCluster(JNIEnv* env, jclass, jbyteArray options) {
   return RunNativeCall(env, [&] {
-    const FieldReader fields(env, options);
+    RecordReader record(env, options);
+    const coflow_join_options converted{
+        .seeds = record.ReadText(),
+        .key_file = record.ReadText(),
+        .name = record.ReadText(),
+        .rack = record.ReadText(),
+        .zone = record.ReadText(),
+        .bind_address = record.ReadText(),
+        .address = record.ReadText(),
+        .link_mbps = std::bit_cast<double>(record.ReadNumber<int64_t>()),
+        .metrics_address = record.ReadText(),
+        .socket_path = record.ReadText()};
     coflow_client* client = nullptr;
-    // The texts are temporaries that live until the end of the call.
-    const auto join_cluster = [&](const coflow_join_options& converted) {
-      ThrowIfFailed(env, coflow_join_cluster(&converted, &client));
-    };
-    join_cluster({.seeds = fields.ReadText("seeds").Get(),
-                  .key_file = fields.ReadText("keyFile").Get(),
-                  .name = fields.ReadText("name").Get(),
-                  .rack = fields.ReadText("rack").Get(),
-                  .zone = fields.ReadText("zone").Get(),
-                  .bind_address = fields.ReadText("bindAddress").Get(),
-                  .address = fields.ReadText("address").Get(),
-                  .link_mbps = fields.ReadDouble("linkMbps"),
-                  .metrics_address = fields.ReadText("metricsAddress").Get(),
-                  .socket_path = fields.ReadText("socketPath").Get()});
+    ThrowIfFailed(env, coflow_join_cluster(&converted, &client));
     return ToAddress(client);
   });
 }

@@ -29,7 +29,9 @@ void ResolveSymbols(JNIEnv* env) {
   const auto find_method = [&](jclass owner, const char* name, const char* signature) {
     return require(env->GetMethodID(owner, name, signature));
   };
-  symbols.byte_array_class = find_class("[B");
+  const auto find_static_method = [&](jclass owner, const char* name, const char* signature) {
+    return require(env->GetStaticMethodID(owner, name, signature));
+  };
   symbols.put_buffer = find_method(find_class("java/nio/ByteBuffer"), "put",
                                    "(Ljava/nio/ByteBuffer;)Ljava/nio/ByteBuffer;");
   symbols.exception_class = find_class("coflow/CoflowException");
@@ -37,19 +39,18 @@ void ResolveSymbols(JNIEnv* env) {
   symbols.update_class = find_class("coflow/GatherUpdate");
   symbols.create_update = find_method(symbols.update_class, "<init>", "(IIZJI[I[B)V");
   symbols.request_class = find_class("coflow/Request");
-  symbols.create_request = find_method(symbols.request_class, "<init>", "(J[BJIJJII[B[[B)V");
-  symbols.run_handler = find_method(symbols.request_class, "runHandler", "(Lcoflow/Handler;)V");
-  symbols.fail_request = find_method(symbols.request_class, "failAfterError", "()V");
+  symbols.dispatch_request = find_static_method(symbols.request_class, "dispatch",
+                                                "(Lcoflow/Handler;Ljava/nio/ByteBuffer;[B)V");
   const jclass gather_class = find_class("coflow/RunningGather");
-  symbols.handle_reply = find_method(gather_class, "handleReply", "(III[B)V");
+  symbols.handle_replies =
+      find_method(gather_class, "handleReplies", "(ILjava/nio/ByteBuffer;[B)V");
   symbols.handle_update = find_method(gather_class, "handleUpdate", "(Lcoflow/GatherUpdate;Z)V");
   symbols.handle_error = find_method(gather_class, "handleError", "(Ljava/lang/Throwable;Z)V");
   symbols.request_handle_class = find_class("coflow/RequestHandle");
   symbols.handle_cancellation =
-      require(env->GetStaticMethodID(symbols.request_handle_class, "handleCancellation", "(J)V"));
+      find_static_method(symbols.request_handle_class, "handleCancellation", "(J)V");
   symbols.native_class = find_class("coflow/Native");
-  symbols.initialize_thread =
-      require(env->GetStaticMethodID(symbols.native_class, "initializeThread", "()V"));
+  symbols.initialize_thread = find_static_method(symbols.native_class, "initializeThread", "()V");
 }
 
 }  // namespace
@@ -106,13 +107,15 @@ LocalReference<jbyteArray> CreateByteArray(JNIEnv* env, coflow_bytes bytes) {
 
 LocalReference<jbyteArray> CreateText(JNIEnv* env, std::string_view text) {
   if (text.empty()) return {env, nullptr};
-  return CreateByteArray(env, {text.data(), text.size()});
+  return CreateByteArray(env, ViewText(text));
 }
 
-jfieldID FieldReader::FindField(const char* name, const char* signature) const {
-  jfieldID field = env_->GetFieldID(class_.Get(), name, signature);
-  if (field == nullptr) throw PendingException();
-  return field;
+std::vector<char> ReadByteArray(JNIEnv* env, jbyteArray array) {
+  if (array == nullptr) return {};
+  const jsize size = env->GetArrayLength(array);
+  std::vector<char> bytes(size);
+  env->GetByteArrayRegion(array, 0, size, reinterpret_cast<jbyte*>(bytes.data()));
+  return bytes;
 }
 
 UpcallScope::UpcallScope(Kind kind) : previous_kind_(std::exchange(upcall_kind, kind)) {}

@@ -5,10 +5,8 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
-#include <string>
+#include <new>
 #include <string_view>
-#include <type_traits>
 #include <vector>
 
 #include "coflow/coflow.h"
@@ -21,10 +19,9 @@ struct PendingException {};
 // The classes and methods that the library calls. They are resolved when it is loaded, because its
 // own threads cannot find the application's classes.
 struct Symbols {
-  jclass byte_array_class, exception_class, update_class, request_class, request_handle_class,
-      native_class;
-  jmethodID create_exception, create_update, create_request, run_handler, fail_request,
-      handle_cancellation, handle_reply, handle_update, handle_error, initialize_thread, put_buffer;
+  jclass exception_class, update_class, request_class, request_handle_class, native_class;
+  jmethodID create_exception, create_update, dispatch_request, handle_cancellation, handle_replies,
+      handle_update, handle_error, initialize_thread, put_buffer;
 };
 const Symbols& GetSymbols();
 
@@ -81,35 +78,19 @@ jobject CreateGlobalReference(JNIEnv* env, jobject object);
 // A coflow_release_callback.
 void DeleteGlobalReference(void* reference);
 
+inline coflow_bytes ViewText(std::string_view text) { return {text.data(), text.size()}; }
+
 LocalReference<jbyteArray> CreateByteArray(JNIEnv* env, coflow_bytes bytes);
 // Null for an empty text.
 LocalReference<jbyteArray> CreateText(JNIEnv* env, std::string_view text);
 
-// Copies a primitive array whose elements have the size of T. Null has no elements.
-template <typename T>
-std::vector<T> ReadArray(JNIEnv* env, jobject array) {
-  if (array == nullptr) return {};
-  const jsize size = env->GetArrayLength(static_cast<jarray>(array));
-  std::vector<T> elements(size);
-  if (size == 0) return elements;
-  void* data = elements.data();
-  if constexpr (sizeof(T) == sizeof(jbyte)) {
-    env->GetByteArrayRegion(static_cast<jbyteArray>(array), 0, size, static_cast<jbyte*>(data));
-  } else if constexpr (sizeof(T) == sizeof(jchar)) {
-    env->GetCharArrayRegion(static_cast<jcharArray>(array), 0, size, static_cast<jchar*>(data));
-  } else if constexpr (sizeof(T) == sizeof(jint)) {
-    env->GetIntArrayRegion(static_cast<jintArray>(array), 0, size, static_cast<jint*>(data));
-  } else {
-    env->GetLongArrayRegion(static_cast<jlongArray>(array), 0, size, static_cast<jlong*>(data));
-  }
-  ThrowIfPending(env);
-  return elements;
-}
+// Null has no elements.
+std::vector<char> ReadByteArray(JNIEnv* env, jbyteArray array);
 
 // The C string of a byte array, which may be null.
 class Text {
  public:
-  Text(JNIEnv* env, jobject array) : bytes_(ReadArray<char>(env, array)) {
+  Text(JNIEnv* env, jbyteArray array) : bytes_(ReadByteArray(env, array)) {
     if (array != nullptr) bytes_.push_back('\0');
   }
 
@@ -117,61 +98,6 @@ class Text {
 
  private:
   std::vector<char> bytes_;
-};
-
-// Copies the fields of an object of options. Each is read once, so a thread that changes the object
-// meanwhile cannot make a size disagree with its array.
-class FieldReader {
- public:
-  FieldReader(JNIEnv* env, jobject object)
-      : env_(env), object_(object), class_(env, env->GetObjectClass(object)) {}
-
-  [[nodiscard]] jlong ReadLong(const char* name) const {
-    return env_->GetLongField(object_, FindField(name, "J"));
-  }
-  [[nodiscard]] jint ReadInt(const char* name) const {
-    return env_->GetIntField(object_, FindField(name, "I"));
-  }
-  [[nodiscard]] double ReadDouble(const char* name) const {
-    return env_->GetDoubleField(object_, FindField(name, "D"));
-  }
-  [[nodiscard]] bool ReadBoolean(const char* name) const {
-    return env_->GetBooleanField(object_, FindField(name, "Z"));
-  }
-  [[nodiscard]] Text ReadText(const char* name) const {
-    return {env_, ReadObject(name, "[B").Get()};
-  }
-  // `signature` is that of the field. The result is empty if the field is null.
-  template <typename T>
-  [[nodiscard]] std::optional<std::vector<T>> ReadElements(const char* name,
-                                                           const char* signature) const {
-    const auto array = ReadObject(name, signature);
-    if (array.Get() == nullptr) return std::nullopt;
-    return ReadArray<T>(env_, array.Get());
-  }
-  template <typename T>
-  [[nodiscard]] std::optional<std::vector<std::vector<T>>> ReadRows(const char* name,
-                                                                    const char* signature) const {
-    const auto field = ReadObject(name, signature);
-    const auto array = static_cast<jobjectArray>(field.Get());
-    if (array == nullptr) return std::nullopt;
-    std::vector<std::vector<T>> rows(env_->GetArrayLength(array));
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const LocalReference<jobject> row(env_, env_->GetObjectArrayElement(array, index));
-      rows[index] = ReadArray<T>(env_, row.Get());
-    }
-    return rows;
-  }
-
- private:
-  [[nodiscard]] jfieldID FindField(const char* name, const char* signature) const;
-  [[nodiscard]] LocalReference<jobject> ReadObject(const char* name, const char* signature) const {
-    return {env_, env_->GetObjectField(object_, FindField(name, signature))};
-  }
-
-  JNIEnv* env_;
-  jobject object_;
-  LocalReference<jclass> class_;
 };
 
 // Records why libcoflow runs Java code on this thread, which decides whether that code may wait.

@@ -1,90 +1,59 @@
 // The native methods and the callbacks of a service and its requests.
+#include <memory>
 #include <utility>
 
 #include "coflow_Native.h"
 #include "jvm.h"
+#include "record.h"
 
 namespace coflow::jni {
 namespace {
 
-// The shard ids, the version and the weight of a ServeOptions or a ServiceUpdate.
-class ServedShards {
- public:
-  explicit ServedShards(const FieldReader& fields)
-      : shard_ids_(fields.ReadElements<uint64_t>("shardIds", "[J")),
-        version_(fields.ReadText("version")),
-        weight_(fields.ReadInt("weight")) {
-    // An empty list needs an address, because NULL keeps the current one.
-    if (shard_ids_) shard_ids_->reserve(1);
-  }
-
-  [[nodiscard]] coflow_served_shards GetView() const {
-    return {.shard_ids = shard_ids_ ? shard_ids_->data() : nullptr,
-            .shard_id_count = shard_ids_ ? shard_ids_->size() : 0,
-            .version = version_.Get(),
-            .weight = weight_ >= 0 ? reinterpret_cast<const uint32_t*>(&weight_) : nullptr};
-  }
-
- private:
-  std::optional<std::vector<uint64_t>> shard_ids_;
-  Text version_;
-  jint weight_;
-};
-
-// Null if there are no pairs.
-LocalReference<jobjectArray> CreateMetadata(JNIEnv* env, const coflow_request* request) {
-  const coflow_metadata_pair* pairs = nullptr;
-  size_t pair_count = 0;
-  ThrowIfFailed(env, coflow_get_metadata(request, &pairs, &pair_count));
-  if (pair_count == 0) return {env, nullptr};
-  const auto size = static_cast<jsize>(2 * pair_count);
-  const LocalReference<jobjectArray> array(
-      env, env->NewObjectArray(size, GetSymbols().byte_array_class, nullptr));
-  ThrowIfPending(env);
-  for (jsize index = 0; index < size; ++index) {
-    const coflow_metadata_pair& pair = pairs[index / 2];
-    const auto element = CreateByteArray(env, index % 2 == 0 ? pair.key : pair.value);
-    env->SetObjectArrayElement(array.Get(), index, element.Get());
-    ThrowIfPending(env);
-  }
-  return {env, env->NewLocalRef(array.Get())};
+// Reads the first fields of ServeOptions.encode or ServiceUpdate.encode.
+coflow_served_shards ReadServedShards(RecordReader& record) {
+  const auto shard_ids = record.ReadBlock<uint64_t>();
+  return {.shard_ids = shard_ids.data(),
+          .shard_id_count = shard_ids.size(),
+          .version = record.ReadText(),
+          .weight = record.ReadBlock<uint32_t>().data()};
 }
 
-// The result owns `request`, unless it is null.
-jobject CreateRequest(JNIEnv* env, coflow_request* request) {
+// The constructor of Request reads the record. Java owns `request` unless this throws.
+void DispatchRequest(JNIEnv* env, jobject handler, coflow_request* request) {
   uint64_t shard_id = 0;
   const char* version = nullptr;
+  const coflow_metadata_pair* pairs = nullptr;
+  size_t pair_count = 0;
   ThrowIfFailed(env, coflow_get_shard_id(request, &shard_id));
   ThrowIfFailed(env, coflow_get_request_version(request, &version));
-  const auto payload = CreateByteArray(env, request->payload);
-  const auto version_text = CreateText(env, version);
-  const auto metadata = CreateMetadata(env, request);
-  return env->NewObject(GetSymbols().request_class, GetSymbols().create_request, ToAddress(request),
-                        payload.Get(), static_cast<jlong>(shard_id),
-                        static_cast<jint>(request->shard_index), jlong{request->deadline_ns},
-                        static_cast<jlong>(request->coflow_id), jint{request->caller_host},
-                        static_cast<jint>(request->caller_uid), version_text.Get(), metadata.Get());
-}
-
-void FailWithoutMemory(coflow_request* request) {
-  coflow_fail_request(request, COFLOW_ERROR_RESOURCE_EXHAUSTED, "the JVM is out of memory");
+  ThrowIfFailed(env, coflow_get_metadata(request, &pairs, &pair_count));
+  thread_local RecordWriter thread_record;
+  RecordWriter& record = thread_record;
+  record.Clear();
+  record.AddNumbers(ToAddress(request), shard_id, request->shard_index, request->deadline_ns,
+                    request->coflow_id, request->caller_host, request->caller_uid, pair_count);
+  for (const coflow_metadata_pair& pair : std::span(pairs, pair_count)) {
+    record.AddBlock(pair.key);
+    record.AddBlock(pair.value);
+  }
+  record.AddBlock(ViewText(version));
+  const auto separate_payload = record.AddPayload(env, request->payload);
+  env->CallStaticVoidMethod(GetSymbols().request_class, GetSymbols().dispatch_request, handler,
+                            record.GetBuffer(env), separate_payload.Get());
+  ThrowIfPending(env);
 }
 
 void RunHandler(void* handler, coflow_request* request) {
-  JNIEnv* env = GetThreadEnvironment();
-  if (env == nullptr) return FailWithoutMemory(request);
-  const UpcallScope scope(UpcallScope::Kind::kHandler);
-  const LocalReference<jobject> converted(
-      env, RunNativeCall(env, [&] { return CreateRequest(env, request); }));
-  if (converted.Get() == nullptr) {
+  if (JNIEnv* env = GetThreadEnvironment()) {
+    const UpcallScope scope(UpcallScope::Kind::kHandler);
+    const bool is_dispatched = RunNativeCall(env, [&] {
+      DispatchRequest(env, static_cast<jobject>(handler), request);
+      return true;
+    });
+    if (is_dispatched) return;
     env->ExceptionClear();
-    return FailWithoutMemory(request);
   }
-  env->CallVoidMethod(converted.Get(), GetSymbols().run_handler, static_cast<jobject>(handler));
-  if (!env->ExceptionCheck()) return;
-  env->ExceptionClear();
-  env->CallVoidMethod(converted.Get(), GetSymbols().fail_request);
-  env->ExceptionClear();
+  coflow_fail_request(request, COFLOW_ERROR_RESOURCE_EXHAUSTED, "the JVM is out of memory");
 }
 
 void ReportCancellation(void* request) {
@@ -95,11 +64,11 @@ void ReportCancellation(void* request) {
   env->ExceptionClear();
 }
 
-// Java has given up the request, so it must be answered even if `prepare` fails. The result of
+// Java has given up the request, so a failure to prepare its answer must fail it. The result of
 // `prepare` answers it.
 template <typename Preparation>
 void AnswerRequest(JNIEnv* env, jlong address, Preparation prepare) {
-  coflow_request* request = ToPointer<coflow_request>(address);
+  auto* request = ToPointer<coflow_request>(address);
   RunNativeCall(env, [&] { ThrowIfFailed(env, prepare()(std::exchange(request, nullptr))); });
   if (request != nullptr)
     coflow_fail_request(request, COFLOW_ERROR_INTERNAL, "cannot copy the answer");
@@ -114,7 +83,12 @@ void ReplyWithCopy(JNIEnv* env, jlong request, jint size, Fill fill) {
     ThrowIfPending(env);
     return [size, data = copy.release()](coflow_request* answered) {
       const auto delete_copy = [](void* bytes) { delete[] static_cast<jbyte*>(bytes); };
-      return coflow_reply_borrowed(answered, data, size, delete_copy, data);
+      coflow_buffer* buffer = nullptr;
+      if (const coflow_error error = coflow_create_buffer(data, size, delete_copy, data, &buffer))
+        return coflow_fail_request(answered, error, coflow_get_error_message());
+      const coflow_error error = coflow_reply_with_buffer(answered, buffer);
+      coflow_free_buffer(buffer);
+      return error;
     };
   });
 }
@@ -125,36 +99,32 @@ void ReplyWithCopy(JNIEnv* env, jlong request, jint size, Fill fill) {
 using namespace coflow::jni;
 
 void Java_coflow_Native_serve(JNIEnv* env, jclass, jlong client, jbyteArray service,
-                              jobject options, jobject handler) {
+                              jbyteArray options, jobject handler) {
   RunNativeCall(env, [&] {
-    const FieldReader fields(env, options);
     const Text name(env, service);
-    const ServedShards shards(fields);
-    const coflow_served_shards shards_view = shards.GetView();
-    const auto uids =
-        fields.ReadElements<uint32_t>("allowedUids", "[I").value_or(std::vector<uint32_t>());
-    const coflow_serve_options converted{
-        .allowed_uids = uids.data(),
-        .allowed_uid_count = uids.size(),
-        .thread_count = static_cast<uint32_t>(fields.ReadInt("threadCount")),
-        .allow_all_users = fields.ReadBoolean("allowsAllUsers")};
-    const jint concurrency = fields.ReadInt("concurrency");
+    RecordReader record(env, options);
+    const coflow_served_shards shards = ReadServedShards(record);
+    const auto allowed_uids = record.ReadBlock<uint32_t>();
+    const coflow_serve_options converted{.allowed_uids = allowed_uids.data(),
+                                         .allowed_uid_count = allowed_uids.size(),
+                                         .thread_count = record.ReadNumber<uint32_t>(),
+                                         .allow_all_users = record.ReadNumber<uint8_t>()};
+    const auto concurrency = record.ReadNumber<uint32_t>();
     ThrowIfFailed(
         env, coflow_serve_with_release(ToPointer<coflow_client>(client), name.Get(), RunHandler,
                                        CreateGlobalReference(env, handler), DeleteGlobalReference,
-                                       &converted, concurrency, &shards_view));
+                                       &converted, concurrency, &shards));
   });
 }
 
 void Java_coflow_Native_updateService(JNIEnv* env, jclass, jlong client, jbyteArray service,
-                                      jobject update) {
+                                      jbyteArray update) {
   RunNativeCall(env, [&] {
-    const FieldReader fields(env, update);
-    const ServedShards shards(fields);
-    const coflow_served_shards shards_view = shards.GetView();
-    ThrowIfFailed(env,
-                  coflow_update_service(ToPointer<coflow_client>(client), Text(env, service).Get(),
-                                        fields.ReadText("currentVersion").Get(), &shards_view));
+    RecordReader record(env, update);
+    const coflow_served_shards shards = ReadServedShards(record);
+    const char* current_version = record.ReadText();
+    ThrowIfFailed(env, coflow_update_service(ToPointer<coflow_client>(client),
+                                             Text(env, service).Get(), current_version, &shards));
   });
 }
 
@@ -204,13 +174,10 @@ void Java_coflow_Native_replyWithBuffer(JNIEnv* env, jclass, jlong request, jobj
   });
 }
 
-void Java_coflow_Native_replyWithSharedBuffer(JNIEnv* env, jclass, jlong request, jobject buffer) {
-  AnswerRequest(env, request, [&] {
-    const void* data = env->GetDirectBufferAddress(buffer);
-    const jlong size = env->GetDirectBufferCapacity(buffer);
-    return [=, owner = CreateGlobalReference(env, buffer)](coflow_request* answered) {
-      return coflow_reply_borrowed(answered, data, size, DeleteGlobalReference, owner);
-    };
+void Java_coflow_Native_replyWithSharedPayload(JNIEnv* env, jclass, jlong request, jlong payload) {
+  RunNativeCall(env, [&] {
+    ThrowIfFailed(env, coflow_reply_with_buffer(ToPointer<coflow_request>(request),
+                                                ToPointer<coflow_buffer>(payload)));
   });
 }
 
@@ -221,4 +188,19 @@ void Java_coflow_Native_failRequest(JNIEnv* env, jclass, jlong request, jint cod
       return coflow_fail_request(answered, code, text.Get());
     };
   });
+}
+
+jlong Java_coflow_Native_createSharedPayload(JNIEnv* env, jclass, jobject buffer) {
+  return RunNativeCall(env, [&] {
+    const void* data = env->GetDirectBufferAddress(buffer);
+    const jlong size = env->GetDirectBufferCapacity(buffer);
+    coflow_buffer* created = nullptr;
+    ThrowIfFailed(env, coflow_create_buffer(data, size, DeleteGlobalReference,
+                                            CreateGlobalReference(env, buffer), &created));
+    return ToAddress(created);
+  });
+}
+
+void Java_coflow_Native_releaseSharedPayload(JNIEnv*, jclass, jlong payload) {
+  coflow_free_buffer(ToPointer<coflow_buffer>(payload));
 }

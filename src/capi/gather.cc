@@ -5,7 +5,9 @@
 #include <mutex>
 
 #include "capi/call.h"
+#include "client/buffer.h"
 #include "client/service_runner.h"
+#include "ipc/payloads.h"
 
 struct coflow_gather_handle {  // NOLINT(readability-identifier-naming)
   // A callback can cancel or free the handle before coflow_start_gather has set `gather`.
@@ -89,10 +91,14 @@ std::shared_ptr<void> OwnContext(void* context, coflow_release_callback release)
 template <typename T>
 Result<std::span<const T>> ViewArray(std::string_view name, const T* elements, size_t count,
                                      size_t max_count) {
-  if (count > max_count || (count > 0 && elements == nullptr)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "{} must point to at most {} elements, got {} elements at {}", name, max_count,
-                     count, static_cast<const void*>(elements));
+  const char* unit = sizeof(T) == 1 ? "bytes" : "elements";
+  if (count > max_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} must have at most {} {}, got {}", name,
+                     max_count, unit, count);
+  }
+  if (count > 0 && elements == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} must point to {} {}, got NULL", name, count,
+                     unit);
   }
   return std::span(elements, count);
 }
@@ -391,24 +397,18 @@ coflow_error coflow_get_metadata(const coflow_request* request, const coflow_met
 coflow_error coflow_reply(coflow_request* request, const void* data, size_t size) {
   return RunCall({{"request", request}}, [&] {
     const coflow::Request source = coflow::FreeRequest(request);
-    return coflow::CopyBoundedBytes("data", {data, size}, coflow::kMaxReplyBytes)
+    return coflow::CopyBoundedBytes("the reply's data", {data, size}, coflow::kMaxReplyBytes)
         .map([&](const coflow::Buffer& payload) { source.Reply(payload); })
         .or_else([&](const coflow::Error& error) { source.Fail(error); });
   });
 }
 
-coflow_error coflow_reply_borrowed(coflow_request* request, const void* data, size_t size,
-                                   coflow_release_callback release, void* context) {
-  return RunCall({}, [&] {
-    const auto source = coflow::ValidateArguments({{"request", request}}).map([&] {
-      return coflow::FreeRequest(request);
-    });
-    auto owner = coflow::OwnContext(context, release);
-    if (!source) return Result<>(tl::unexpected(source.error()));
-    return coflow::ViewArray("data", static_cast<const std::byte*>(data), size,
-                             coflow::kMaxReplyBytes)
-        .map([&](auto bytes) { source->Reply(coflow::Buffer::Borrow(bytes, std::move(owner))); })
-        .or_else([&](const coflow::Error& error) { source->Fail(error); });
+coflow_error coflow_reply_with_buffer(coflow_request* request, const coflow_buffer* buffer) {
+  return RunCall({{"request", request}}, [&] {
+    const coflow::Request source = coflow::FreeRequest(request);
+    return coflow::ValidateArguments({{"buffer", buffer}})
+        .map([&] { source.Reply(buffer->payload); })
+        .or_else([&](const coflow::Error& error) { source.Fail(error); });
   });
 }
 
@@ -568,6 +568,22 @@ coflow_error coflow_get_reply_timing(const coflow_shard_result* result,
   return RunCall({{"result", result}, {"timing", timing}}, [&] {
     *timing = coflow::ViewTiming(static_cast<const coflow::StreamedResult*>(result)->source.timing);
     return Result<>();
+  });
+}
+
+coflow_error coflow_create_buffer(const void* data, size_t size, coflow_release_callback release,
+                                  void* context, coflow_buffer** buffer) {
+  return RunCall({}, [&] {
+    auto owner = coflow::OwnContext(context, release);
+    return coflow::ValidateArguments({{"buffer", buffer}})
+        .and_then([&] {
+          return coflow::ViewArray("the reply's data", static_cast<const std::byte*>(data), size,
+                                   coflow::kMaxReplyBytes);
+        })
+        .map([&](std::span<const std::byte> bytes) {
+          *buffer = new coflow_buffer{coflow::BufferConverter::MakeBuffer(
+              coflow::ipc::BorrowBytes(bytes, std::move(owner), /*fills_owner=*/true))};
+        });
   });
 }
 

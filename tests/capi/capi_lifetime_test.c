@@ -62,8 +62,9 @@ static void test_failed_calls_release_contexts(coflow_client* server) {
   expect_one_release();
   EXPECT_ERROR(serve(server, ""), COFLOW_ERROR_INVALID_ARGUMENT, "service");
   expect_one_release();
-  EXPECT_ERROR(coflow_reply_borrowed(NULL, "", 0, post_semaphore, &context_released),
-               COFLOW_ERROR_INVALID_ARGUMENT, "request");
+  coflow_buffer* buffer = NULL;
+  EXPECT_ERROR(coflow_create_buffer(NULL, 1, post_semaphore, &context_released, &buffer),
+               COFLOW_ERROR_INVALID_ARGUMENT, "data");
   expect_one_release();
 }
 
@@ -71,8 +72,10 @@ static void test_retained_request_outlives_borrowed_reply(coflow_client* caller)
   static const char reply[100000] = "reply";
   const pthread_t thread = start_gather(caller);
   coflow_retain_request(last_request);
-  EXPECT_OK(
-      coflow_reply_borrowed(last_request, reply, sizeof(reply), post_semaphore, &context_released));
+  coflow_buffer* buffer = NULL;
+  EXPECT_OK(coflow_create_buffer(reply, sizeof(reply), post_semaphore, &context_released, &buffer));
+  EXPECT_OK(coflow_reply_with_buffer(last_request, buffer));
+  coflow_free_buffer(buffer);
   coflow_gather_result* result = join_gather(thread);
   EXPECT(result->shard_results[0].payload.size == sizeof(reply));
   EXPECT(memcmp(result->shard_results[0].payload.data, reply, sizeof(reply)) == 0);

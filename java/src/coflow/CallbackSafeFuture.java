@@ -32,9 +32,8 @@ class CallbackSafeFuture<T> extends CompletableFuture<T> {
   }
 
   private void checkWaitIsAllowed() {
-    if (!isDone() && Native.isInCallback()) {
-      throw new IllegalStateException(
-          "a callback must not wait for a gather; use thenCompose, or a stage with an executor");
+    if (!isDone()) {
+      Native.checkWaitIsAllowed("a wait for a gather");
     }
   }
 }

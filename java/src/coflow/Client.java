@@ -7,11 +7,8 @@ import static coflow.Conversions.requireNonNull;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Calls and serves gathers, through the host's daemon or through a node inside this process.
@@ -40,12 +37,12 @@ public final class Client implements AutoCloseable {
 
   /** Runs the host's node in this process, in place of coflowd, until the client is closed. */
   public static Client startEmbedded(EmbeddedOptions options) {
-    return new Client(Native.startEmbedded(requireNonNull("options", options)));
+    return new Client(Native.startEmbedded(requireNonNull("options", options).encode()));
   }
 
   /** The same for a node that joins a cluster without a cluster file. */
   public static Client joinCluster(JoinOptions options) {
-    return new Client(Native.joinCluster(requireNonNull("options", options)));
+    return new Client(Native.joinCluster(requireNonNull("options", options).encode()));
   }
 
   public int getHostId() {
@@ -54,6 +51,7 @@ public final class Client implements AutoCloseable {
 
   /** Returns the id of the host that has {@code name}. It waits for the daemon. */
   public int findHost(String name) {
+    Native.checkWaitIsAllowed("findHost");
     return (int) handle.call(client -> Native.findHost(client, encodeText("name", name)));
   }
 
@@ -65,9 +63,7 @@ public final class Client implements AutoCloseable {
    * way, cancels the gather.
    */
   public CompletableFuture<GatherResult> gather(GatherOptions options) {
-    List<Reply> replies = new ArrayList<>();
-    return new RunningGather<>(replies::add, null, update -> new GatherResult(update, replies))
-        .start(handle, requireNonNull("options", options));
+    return RunningGather.createCollecting().start(handle, options);
   }
 
   /**
@@ -76,16 +72,14 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<GatherUpdate> streamGather(
       GatherOptions options, Consumer<Reply> onReply) {
-    return new RunningGather<>(requireNonNull("onReply", onReply), null, Function.identity())
-        .start(handle, requireNonNull("options", options));
+    return RunningGather.createStreaming(onReply, null).start(handle, options);
   }
 
   /** Also passes each change of the status to {@code onUpdate}, including a notice of risk. */
   public CompletableFuture<GatherUpdate> streamGather(
       GatherOptions options, Consumer<Reply> onReply, Consumer<GatherUpdate> onUpdate) {
-    return new RunningGather<>(requireNonNull("onReply", onReply),
-        requireNonNull("onUpdate", onUpdate), Function.identity())
-        .start(handle, requireNonNull("options", options));
+    requireNonNull("onUpdate", onUpdate);
+    return RunningGather.createStreaming(onReply, onUpdate).start(handle, options);
   }
 
   /**
@@ -107,9 +101,11 @@ public final class Client implements AutoCloseable {
    * that. The library's threads are daemon threads, so they do not keep the JVM alive.
    */
   public void serve(String service, ServeOptions options, Handler handler) {
-    handle.run(client
-        -> Native.serve(client, encodeText("service", service), requireNonNull("options", options),
-            requireNonNull("handler", handler)));
+    byte[] name = encodeText("service", service);
+    byte[] encoded = requireNonNull("options", options).encode();
+    requireNonNull("handler", handler);
+    Native.checkWaitIsAllowed("serve");
+    handle.run(client -> Native.serve(client, name, encoded, handler));
   }
 
   /**
@@ -117,9 +113,10 @@ public final class Client implements AutoCloseable {
    * change, and the requests for the shards or the version that it removes are answered.
    */
   public void updateService(String service, ServiceUpdate update) {
-    handle.run(client
-        -> Native.updateService(
-            client, encodeText("service", service), requireNonNull("update", update)));
+    byte[] name = encodeText("service", service);
+    byte[] encoded = requireNonNull("update", update).encode();
+    Native.checkWaitIsAllowed("updateService");
+    handle.run(client -> Native.updateService(client, name, encoded));
   }
 
   /** Stops {@code service} with a timeout of 10 s. */
@@ -142,8 +139,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * Stops every service as {@link #stopServing} does, and then fails the unfinished gathers with
-   * {@link ErrorCode#UNAVAILABLE}. From a handler or a callback it starts that work on another
-   * thread and returns. It may be called again, and then waits for the first call.
+   * {@link ErrorCode#UNAVAILABLE}. Each call waits for that work, except in a handler or a
+   * callback. While the JVM exits, it waits at most 11 s.
    */
   @Override
   public void close() {
@@ -151,8 +148,8 @@ public final class Client implements AutoCloseable {
   }
 
   private void stopRegistrations(String service, byte[] version, Duration timeout) {
-    handle.run(client
-        -> Native.stopServing(
-            client, encodeText("service", service), version, convertDuration("timeout", timeout)));
+    byte[] name = encodeText("service", service);
+    long timeoutNanos = convertDuration("timeout", timeout);
+    handle.run(client -> Native.stopServing(client, name, version, timeoutNanos));
   }
 }

@@ -1,6 +1,7 @@
 package coflow;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;
@@ -8,6 +9,8 @@ import java.util.function.LongUnaryOperator;
 
 /** Owns a coflow_client, and frees it only when no native call uses it. */
 final class ClientHandle {
+  private static final int EXIT_TIMEOUT_SECONDS = 11; // Just beyond the timeout of a drain.
+
   private final long address;
   // Each call holds the read lock. The write lock is taken once, and never released.
   private final StampedLock lock = new StampedLock();
@@ -40,19 +43,26 @@ final class ClientHandle {
   }
 
   void close() {
-    // A callback or a handler would wait for itself.
-    boolean canWait = !Native.isInCallback() && !Native.isInHandler();
     if (!isCloseRequested.getAndSet(true)) {
-      if (canWait) {
-        free();
-      } else {
-        Thread thread = new Thread(this::free, "coflow-close");
-        thread.setDaemon(false);
-        thread.start();
-      }
+      Thread thread = new Thread(this::free, "coflow-close");
+      thread.setDaemon(false);
+      thread.start();
     }
-    if (canWait) {
-      freed.join();
+    if (Native.isInCallback() || Native.isInHandler()) {
+      return; // It would wait for itself.
+    }
+    // A handler or a callback that has called System.exit never returns.
+    (isJvmExiting() ? freed.copy().completeOnTimeout(null, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    : freed)
+        .join();
+  }
+
+  private static boolean isJvmExiting() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(new Thread());
+      return false;
+    } catch (IllegalStateException error) {
+      return true;
     }
   }
 

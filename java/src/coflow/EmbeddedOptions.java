@@ -7,7 +7,6 @@ import java.nio.file.Path;
 
 /** Describes an embedded node of a host that a cluster file lists. */
 public final class EmbeddedOptions {
-  // The native library reads these fields by name.
   private final byte[] clusterFile;
   private final byte[] host;
   private byte[] dataDirectory;
@@ -29,5 +28,14 @@ public final class EmbeddedOptions {
   public EmbeddedOptions socketPath(Path socketPath) {
     this.socketPath = encodePath("socketPath", socketPath);
     return this;
+  }
+
+  byte[] encode() {
+    return new RecordWriter()
+        .addBlock(clusterFile)
+        .addBlock(host)
+        .addBlock(dataDirectory)
+        .addBlock(socketPath)
+        .getBytes();
   }
 }

@@ -19,23 +19,21 @@ import java.util.List;
  * gathers and threads may use while no thread changes it.
  */
 public final class GatherOptions {
-  // The native library reads these fields by name.
   private final byte[] service;
   private byte[] request;
   private byte[][] shardRequests;
   private long timeoutNanos;
   private long[] shardIds;
-  private char[][] shards;
+  private char[][] shards = {};
   private byte[] version;
   private char[] preferredHosts;
   private byte[][] metadata = {}; // Keys and values alternate.
-  private long serviceOwnerUid = -1;
+  private int[] serviceOwnerUid; // One element, or null.
   private long id;
   private long expectedHandlerNanos;
   private int minReplyCount;
   private int requiredReplyCount;
   private int weight = 1;
-
   private Request parent;
 
   public GatherOptions(String service) {
@@ -138,7 +136,7 @@ public final class GatherOptions {
 
   /** The user who serves the service, as an unsigned number; by default, the caller. */
   public GatherOptions serviceOwnerUid(int serviceOwnerUid) {
-    this.serviceOwnerUid = Integer.toUnsignedLong(serviceOwnerUid);
+    this.serviceOwnerUid = new int[] {serviceOwnerUid};
     return this;
   }
 
@@ -156,5 +154,48 @@ public final class GatherOptions {
 
   Request getParent() {
     return parent;
+  }
+
+  byte[] encode() {
+    // The C API takes one count for all three, so they are read once and then validated.
+    char[][] replicas = shards;
+    long[] ids = shardIds;
+    byte[][] requests = shardRequests;
+    int shardCount = replicas.length == 0 && ids != null ? ids.length : replicas.length;
+    validateLength("shardIds", ids == null ? shardCount : ids.length, shardCount);
+    validateLength("shardRequests", requests == null ? shardCount : requests.length, shardCount);
+    RecordWriter record = new RecordWriter().addNumber(replicas.length);
+    for (char[] hosts : replicas) {
+      record.addBlock(hosts);
+    }
+    addBlocks(record, requests == null ? new byte[0][] : requests, 1);
+    addBlocks(record, metadata, 2);
+    return record.addBlock(ids)
+        .addBlock(preferredHosts)
+        .addBlock(service)
+        .addBlock(request)
+        .addNumber(timeoutNanos)
+        .addBlock(serviceOwnerUid)
+        .addNumber(id)
+        .addNumber(minReplyCount)
+        .addNumber(weight)
+        .addNumber(expectedHandlerNanos)
+        .addNumber(requiredReplyCount)
+        .addBlock(version)
+        .getBytes();
+  }
+
+  private static void addBlocks(RecordWriter record, byte[][] blocks, int blocksPerElement) {
+    record.addNumber(blocks.length / blocksPerElement);
+    for (byte[] block : blocks) {
+      record.addBlock(block);
+    }
+  }
+
+  private static void validateLength(String name, int length, int shardCount) {
+    if (length != shardCount) {
+      throw new CoflowException(ErrorCode.INVALID_ARGUMENT,
+          name + " must have one element for each of " + shardCount + " shards, got " + length);
+    }
   }
 }

@@ -3,7 +3,7 @@ package coflow;
 import java.util.Arrays;
 
 /** One observation of a gather. The final one is complete or missed. */
-public sealed class GatherUpdate permits GatherResult {
+public class GatherUpdate {
   private static final Status[] STATUSES = Status.values();
   private static final MissReason[] MISS_REASONS = MissReason.values();
 

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 
 /** Describes an embedded node that joins a cluster without a cluster file. */
 public final class JoinOptions {
-  // The native library reads these fields by name.
   private final byte[] seeds;
   private byte[] keyFile;
   private byte[] name;
@@ -74,5 +73,20 @@ public final class JoinOptions {
   public JoinOptions socketPath(Path socketPath) {
     this.socketPath = encodePath("socketPath", socketPath);
     return this;
+  }
+
+  byte[] encode() {
+    return new RecordWriter()
+        .addBlock(seeds)
+        .addBlock(keyFile)
+        .addBlock(name)
+        .addBlock(rack)
+        .addBlock(zone)
+        .addBlock(bindAddress)
+        .addBlock(address)
+        .addNumber(Double.doubleToLongBits(linkMbps))
+        .addBlock(metricsAddress)
+        .addBlock(socketPath)
+        .getBytes();
   }
 }

@@ -8,13 +8,15 @@ public final class Reply {
   private final int shardIndex;
   private final int host;
   private final int errorCode;
+  private final ReplyTiming timing;
   private final byte[] bytes; // The payload, or the message of the error.
 
-  Reply(int shardIndex, int host, int errorCode, byte[] bytes) {
-    this.shardIndex = shardIndex;
-    this.host = host;
-    this.errorCode = errorCode;
-    this.bytes = bytes;
+  Reply(RecordReader record) {
+    shardIndex = record.readInt();
+    host = record.readInt();
+    errorCode = record.readInt();
+    timing = new ReplyTiming(record);
+    bytes = record.readBlock();
   }
 
   /** The position of the shard in the gather's {@code shardIds} or {@code shards}. */
@@ -25,6 +27,10 @@ public final class Reply {
   /** The id of the host that answered, or 65535 if none did. */
   public int getHost() {
     return host;
+  }
+
+  public ReplyTiming getTiming() {
+    return timing;
   }
 
   public boolean isSuccess() {

@@ -35,21 +35,22 @@ public final class Request {
   private final int callerHost;
   private final int callerUid;
   private final byte[] version;
-  private final byte[][] metadata; // Keys and values alternate; null if there are none.
+  private final byte[][] metadata; // Keys and values alternate.
 
-  /** The native library calls this constructor, and then {@link #runHandler}. */
-  private Request(long address, byte[] payload, long shardId, int shardIndex, long deadlineNanos,
-      long coflowId, int callerHost, int callerUid, byte[] version, byte[][] metadata) {
-    handle = new RequestHandle(address);
-    this.payload = payload;
-    this.shardId = shardId;
-    this.shardIndex = shardIndex;
-    this.deadlineNanos = deadlineNanos;
-    this.coflowId = coflowId;
-    this.callerHost = callerHost;
-    this.callerUid = callerUid;
-    this.version = version;
-    this.metadata = metadata;
+  private Request(RecordReader record) {
+    handle = new RequestHandle(record.readLong());
+    shardId = record.readLong();
+    shardIndex = record.readInt();
+    deadlineNanos = record.readLong();
+    coflowId = record.readLong();
+    callerHost = record.readInt();
+    callerUid = record.readInt();
+    metadata = new byte[2 * record.readInt()][];
+    for (int index = 0; index < metadata.length; index++) {
+      metadata[index] = record.readBlock();
+    }
+    version = record.readBlock();
+    payload = record.readBlock();
   }
 
   /** Returns a new view of the request's bytes, which is backed by an array. */
@@ -99,7 +100,7 @@ public final class Request {
   /** The caller's pairs in their order. The keys are decoded as UTF-8. */
   public List<Map.Entry<String, ByteBuffer>> getMetadata() {
     List<Map.Entry<String, ByteBuffer>> pairs = new ArrayList<>();
-    for (int index = 0; metadata != null && index < metadata.length; index += 2) {
+    for (int index = 0; index < metadata.length; index += 2) {
       pairs.add(Map.entry(decodeText(metadata[index]), ByteBuffer.wrap(metadata[index + 1])));
     }
     return pairs;
@@ -115,8 +116,8 @@ public final class Request {
   }
 
   /**
-   * Whether an answer is useless, because the gather has ended or the client has lost its node. The
-   * value no longer changes after the answer.
+   * Whether an answer is useless, because the gather has ended, the client has lost its node, or
+   * the request has been answered.
    */
   public boolean isCancelled() {
     return handle.isCancelled();
@@ -160,10 +161,11 @@ public final class Request {
 
   /** Answers without a copy. */
   public void reply(SharedPayload reply) {
-    ByteBuffer buffer = requireNonNull("reply", reply).getDirectBuffer();
+    requireNonNull("reply", reply);
     long address = takeAddress();
     if (address != 0) {
-      Native.replyWithSharedBuffer(address, buffer);
+      Native.replyWithSharedPayload(address, reply.getAddress());
+      Reference.reachabilityFence(reply);
     }
   }
 
@@ -231,8 +233,20 @@ public final class Request {
     handle.failWhenUnreachable(this);
   }
 
-  /** The native library calls this method if {@link #runHandler} throws, as on a full heap. */
-  private void failAfterError() {
-    handle.fail(ErrorCode.INTERNAL, UNREPORTED_ERROR_MESSAGE);
+  /**
+   * The native library calls this method. It answers the request itself if this throws, so nothing
+   * may be thrown once the handler has the request.
+   */
+  private static void dispatch(Handler handler, ByteBuffer buffer, byte[] separatePayload) {
+    Request request = new Request(new RecordReader(buffer, separatePayload));
+    try {
+      try {
+        request.runHandler(handler);
+      } catch (Throwable error) {
+        request.handle.fail(ErrorCode.INTERNAL, UNREPORTED_ERROR_MESSAGE);
+      }
+    } catch (Throwable ignored) {
+      // The JVM cannot even make that call, so the caller's deadline ends the request.
+    }
   }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
  * holds it runs a callback or waits for one.
  */
 final class RequestHandle {
-  private static final Cleaner CLEANER = Cleaner.create();
   private static final byte[] DROPPED_MESSAGE =
       "the handler dropped the request without an answer".getBytes(StandardCharsets.UTF_8);
   // By the address of each unanswered request that has a cancel callback.
@@ -27,7 +26,6 @@ final class RequestHandle {
   });
 
   private long address;
-  private boolean wasCancelled;
   private CompletableFuture<Void> cancellation;
   private Cleaner.Cleanable cleanable;
 
@@ -44,7 +42,6 @@ final class RequestHandle {
     if (cancellation != null) {
       CANCELLATIONS.remove(taken);
     }
-    wasCancelled = Native.isRequestCancelled(taken);
     address = 0;
     if (cleanable != null) {
       cleanable.clean();
@@ -68,12 +65,12 @@ final class RequestHandle {
   /** Fails the request if {@code owner} is garbage-collected before the answer. */
   synchronized void failWhenUnreachable(Request owner) {
     if (address != 0) {
-      cleanable = CLEANER.register(owner, () -> fail(ErrorCode.INTERNAL, DROPPED_MESSAGE));
+      cleanable = Native.CLEANER.register(owner, () -> fail(ErrorCode.INTERNAL, DROPPED_MESSAGE));
     }
   }
 
   synchronized boolean isCancelled() {
-    return address == 0 ? wasCancelled : Native.isRequestCancelled(address);
+    return address == 0 || Native.isRequestCancelled(address);
   }
 
   void addCancelCallback(Runnable callback) {

@@ -1,12 +1,19 @@
 package coflow;
 
+import static coflow.Conversions.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 
 /** Connects the callbacks of one gather to its future, and owns its coflow_gather_handle. */
 final class RunningGather<T> {
   private final CompletableFuture<T> future = new CallbackSafeFuture<>();
+  private final boolean isStreaming;
   private final Consumer<Reply> onReply;
   private final Consumer<GatherUpdate> onUpdate;
   private final Function<GatherUpdate, T> createResult;
@@ -14,28 +21,44 @@ final class RunningGather<T> {
   private long handle;
   private boolean hasEnded;
 
-  /** {@code onUpdate} may be null. */
-  RunningGather(Consumer<Reply> onReply, Consumer<GatherUpdate> onUpdate,
-      Function<GatherUpdate, T> createResult) {
+  private RunningGather(boolean isStreaming, Consumer<Reply> onReply,
+      Consumer<GatherUpdate> onUpdate, Function<GatherUpdate, T> createResult) {
+    this.isStreaming = isStreaming;
     this.onReply = onReply;
     this.onUpdate = onUpdate;
     this.createResult = createResult;
   }
 
+  static RunningGather<GatherResult> createCollecting() {
+    List<Reply> replies = new ArrayList<>();
+    return new RunningGather<>(false, replies::add, null, last -> new GatherResult(last, replies));
+  }
+
+  /** {@code onUpdate} may be null. */
+  static RunningGather<GatherUpdate> createStreaming(
+      Consumer<Reply> onReply, Consumer<GatherUpdate> onUpdate) {
+    return new RunningGather<>(true, requireNonNull("onReply", onReply), onUpdate, last -> last);
+  }
+
   CompletableFuture<T> start(ClientHandle client, GatherOptions options) {
-    Request parent = options.getParent();
+    Request parent = requireNonNull("options", options).getParent();
     try {
-      setHandle(client.call(address
-          -> parent == null
-              ? Native.startGather(address, options, 0, this, onUpdate != null)
-              : parent.callAsParent(parentAddress
-                  -> Native.startGather(address, options, parentAddress, this, onUpdate != null))));
+      byte[] encoded = options.encode();
+      LongUnaryOperator startWithParent =
+          parentAddress -> startNative(client, encoded, parentAddress);
+      setHandle(
+          parent == null ? startWithParent.applyAsLong(0) : parent.callAsParent(startWithParent));
       // Whatever completes the future early, such as cancel or orTimeout, ends the gather.
       future.whenComplete((result, error) -> cancel());
     } catch (CoflowException error) {
       future.completeExceptionally(error);
     }
     return future;
+  }
+
+  private long startNative(ClientHandle client, byte[] options, long parent) {
+    return client.call(address
+        -> Native.startGather(address, options, parent, this, isStreaming, onUpdate != null));
   }
 
   /** The gather can end before the call that starts it has returned. */
@@ -71,8 +94,11 @@ final class RunningGather<T> {
 
   // The native library calls the remaining methods.
 
-  private void handleReply(int shardIndex, int host, int errorCode, byte[] bytes) {
-    runCallback(onReply, new Reply(shardIndex, host, errorCode, bytes));
+  private void handleReplies(int replyCount, ByteBuffer buffer, byte[] separatePayload) {
+    RecordReader record = new RecordReader(buffer, separatePayload);
+    for (int index = 0; index < replyCount; index++) {
+      runCallback(onReply, new Reply(record));
+    }
   }
 
   private void handleUpdate(GatherUpdate update, boolean isFinal) {

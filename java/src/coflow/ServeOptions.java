@@ -10,10 +10,9 @@ public final class ServeOptions {
   /** The version of a registration that serves all versions, such as an aggregator's. */
   public static final String ANY_VERSION = "*";
 
-  // The native library reads these fields by name.
   private long[] shardIds;
   private byte[] version;
-  private int weight = -1;
+  private int[] weight; // One element, or null.
   private int threadCount = 1;
   private int concurrency;
   private int[] allowedUids;
@@ -32,7 +31,7 @@ public final class ServeOptions {
 
   /** Gathers that name no version choose one in proportion to its weight; by default 100. */
   public ServeOptions weight(int weight) {
-    this.weight = requireNonNegative("weight", weight);
+    this.weight = new int[] {requireNonNegative("weight", weight)};
     return this;
   }
 
@@ -57,5 +56,17 @@ public final class ServeOptions {
   public ServeOptions allowAllUsers(boolean allowsAllUsers) {
     this.allowsAllUsers = allowsAllUsers;
     return this;
+  }
+
+  byte[] encode() {
+    return new RecordWriter()
+        .addBlock(shardIds)
+        .addBlock(version)
+        .addBlock(weight)
+        .addBlock(allowedUids)
+        .addNumber(threadCount)
+        .addNumber(allowsAllUsers ? 1 : 0)
+        .addNumber(concurrency)
+        .getBytes();
   }
 }

@@ -6,10 +6,9 @@ import static coflow.Conversions.requireNonNull;
 
 /** A change of a registration. What is not set stays as it is. Each setter returns this object. */
 public final class ServiceUpdate {
-  // The native library reads these fields by name.
   private long[] shardIds;
   private byte[] version;
-  private int weight = -1;
+  private int[] weight; // One element, or null.
   private byte[] currentVersion;
 
   /** Replaces the whole list, and may be empty. */
@@ -24,7 +23,7 @@ public final class ServiceUpdate {
   }
 
   public ServiceUpdate weight(int weight) {
-    this.weight = requireNonNegative("weight", weight);
+    this.weight = new int[] {requireNonNegative("weight", weight)};
     return this;
   }
 
@@ -32,5 +31,14 @@ public final class ServiceUpdate {
   public ServiceUpdate currentVersion(String currentVersion) {
     this.currentVersion = encodeText("currentVersion", currentVersion);
     return this;
+  }
+
+  byte[] encode() {
+    return new RecordWriter()
+        .addBlock(shardIds)
+        .addBlock(version)
+        .addBlock(weight)
+        .addBlock(currentVersion)
+        .getBytes();
   }
 }

@@ -7,23 +7,29 @@ import java.nio.ByteBuffer;
  * a copy. It suits a large reply in a cache. The garbage collector frees it.
  */
 public final class SharedPayload {
-  private final ByteBuffer buffer;
+  private final long address;
+  private final int size;
 
-  private SharedPayload(ByteBuffer buffer) {
-    this.buffer = buffer;
+  private SharedPayload(ByteBuffer directBuffer) {
+    long created = Native.createSharedPayload(directBuffer);
+    Native.CLEANER.register(this, () -> Native.releaseSharedPayload(created));
+    address = created;
+    size = directBuffer.capacity();
   }
 
   /** Copies the remaining bytes of {@code bytes}, whose position stays unchanged. */
   public static SharedPayload copyOf(ByteBuffer bytes) {
     ByteBuffer slice = Conversions.requireNonNull("bytes", bytes).slice();
+    // The JVM limits the memory of direct buffers, and collects garbage when that limit is near.
     return new SharedPayload(ByteBuffer.allocateDirect(slice.remaining()).put(slice));
   }
 
   public int getSize() {
-    return buffer.capacity();
+    return size;
   }
 
-  ByteBuffer getDirectBuffer() {
-    return buffer;
+  /** The address is valid while this object is reachable. */
+  long getAddress() {
+    return address;
   }
 }

@@ -17,6 +17,8 @@ from collections.abc import Callable
 def build_java_command(build_directory: pathlib.Path, *options: str) -> list[object]:
     directory = build_directory / "java"
     class_path = f"{directory}/coflow.jar:{directory}/binding-bench.jar"
+    # Search servers fix the size of the heap, and touch its pages at the start.
+    options += ("-Xms256m", "-Xmx256m", "-XX:+AlwaysPreTouch")
     return ["java", *options, f"-Djava.library.path={directory}", "-cp", class_path, "BindingBench"]
 
 
