@@ -144,6 +144,7 @@ void DaemonConnection::Close() {
 
 void DaemonConnection::CloseOnLoop() {
   AcceptSubmissions();
+  bulk_sends_.StopPausing();
   WriteBacklog();
   is_closed_ = true;
   verifier_stop_.request_stop();
@@ -232,7 +233,10 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
     ++unfinished_release_count_;
     may_be_deferred = unfinished_read_count_ > 0;
   }
+  bulk_sends_.RecordRequest(now, request);
+  // A request enters bulk_sends_ before it leaves the backlog, so that is checked later.
   const bool is_direct = (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
+                         !bulk_sends_.ShouldQueue(now, request) &&
                          !std::holds_alternative<StopRequest>(request) &&
                          !std::holds_alternative<RetireRequest>(request) && !may_be_deferred;
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
@@ -391,6 +395,9 @@ void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& req
     local_node_->Enqueue(request_id, request);
     return local_node_->Flush();
   }
+  if (bulk_sends_.ShouldQueue(Clock::now(), request)) {
+    return bulk_sends_.AddRequest(request_id, request);
+  }
   const uint64_t estimated_bytes = EstimateBufferedBytes(request);
   const bool needs_copy =
       is_gather_message || std::holds_alternative<PendingReleaseRequest>(request);
@@ -411,6 +418,7 @@ void DaemonConnection::WriteBacklog() {
     if (unfinished != nullptr) WriteRequest(request_id, *unfinished);
   }
   FlushWriter();
+  if (bulk_sends_.IsActive()) WriteBulkBurst();
   SetWriteInterest(is_write_blocked_ && !writer_.IsAtDescriptorLimit());
   if (writer_.IsAtDescriptorLimit()) {
     write_retry_time_ = Clock::now() + ipc::kDescriptorRetryDelay;
@@ -419,6 +427,20 @@ void DaemonConnection::WriteBacklog() {
   buffered_bytes_ = writer_.GetBufferedBytes();  // Before the backlog stops counting these bytes.
   ClearBacklog();
   ReleaseWriter();
+}
+
+void DaemonConnection::WriteBulkBurst() {
+  if (is_write_blocked_) return;
+  bulk_sends_.EndBurst(Clock::now());
+  for (const uint64_t request_id : bulk_sends_.TakeBurst(Clock::now())) {
+    if (const ClientRequest* request = session_.FindRequest(request_id))
+      WriteRequest(request_id, *request);
+  }
+  FlushWriter();
+  if (is_write_blocked_) return;
+  bulk_sends_.EndBurst(Clock::now());
+  write_retry_time_ = std::min(write_retry_time_, bulk_sends_.GetNextBurstTime());
+  UpdateTimer();
 }
 
 void DaemonConnection::ClearBacklog() {
@@ -476,6 +498,7 @@ void DaemonConnection::DetachSocket() {
   session_.HandleDisconnect(now);
   absl::erase_if(reads_, [&](const auto& entry) { return is_closed_ || !entry.second.reply; });
   ClearBacklog();
+  bulk_sends_.Clear();
   ResetWriter();
   const Duration increment =
       session_.IsNodeRestarting() ? kRestartDelayIncrement : reconnect_delay_;
@@ -733,7 +756,7 @@ void DaemonConnection::RunNextHandler() {
 
 void DaemonConnection::DeliverReplies() {
   if (!reads_.empty()) FinishReads();
-  if (!unwritten_requests_.empty()) WriteBacklog();
+  if (!unwritten_requests_.empty() || bulk_sends_.IsActive()) WriteBacklog();
   // A handler that destroys the client reenters this function, which then finishes the batch.
   for (bool is_last_batch = false;;) {
     while (next_delivery_index_ < deliveries_.size()) RunNextHandler();

@@ -14,6 +14,7 @@
 #include "client/admission_gate.h"
 #include "client/anchored_path.h"
 #include "client/blocking_channel.h"
+#include "client/bulk_send_queue.h"
 #include "client/disposer.h"
 #include "client/ended_gather_bytes.h"
 #include "client/event_loop.h"
@@ -120,6 +121,7 @@ class DaemonConnection final : public EventHandler,
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void AcceptSubmissions();
   void WriteBacklog();
+  void WriteBulkBurst();  // Needs the writer.
   void ClearBacklog();
   void SetWriteInterest(bool is_enabled);
   Result<> HandleFrame(ipc::Frame& frame);
@@ -154,6 +156,7 @@ class DaemonConnection final : public EventHandler,
   Inbox<Submission> submissions_;
   RequestDisposer disposer_;
   AdmissionGate admission_gate_;
+  BulkSendQueue bulk_sends_;
   std::atomic<bool> is_connected_ = false;
   std::atomic<bool> is_close_requested_ = false;
   std::atomic<void (*)()> interrupt_check_ = nullptr;

@@ -274,6 +274,44 @@ TEST_F(ClientTest, EachThreadsRequestsStayInOrderAcrossRestarts) {
   }));
 }
 
+TEST_F(ClientTest, OnlyQueriesOvertakeBulkSendsAlsoAfterARestart) {
+  constexpr size_t kFlowCount = 40;
+  const auto client = Connect().value();
+  const FlowSource source = FlowSource::Copy(MakeBytes(500'000, 1));
+  const CoflowSpec bulk = MakeSpec(*client, 1h);
+  const CoflowSpec query = MakeSpec(*client, 1s);
+  client->SendAsync(query, 0, FlowSource::Copy({}), 0, nullptr);
+  for (FlowId flow = 0; flow < kFlowCount; ++flow)
+    client->SendAsync(bulk, flow, source, 0, nullptr);
+  client->ReadAsync(bulk, {}, nullptr);
+  client->SendAsync(query, 1, FlowSource::Copy({}), 0, nullptr);
+  const auto receive_requests = [&] {
+    ASSERT_TRUE(ServeUntil([&] { return requests_.size() == kFlowCount + 3; }));
+    FlowId next_flow = 0;
+    for (const auto& [handle, request] : requests_) {
+      const auto* send = std::get_if<SendRequest>(&request);
+      if (send == nullptr) {
+        EXPECT_EQ(next_flow, kFlowCount);
+      } else if (send->spec == bulk) {
+        EXPECT_EQ(send->flow_id, next_flow++);
+      }
+    }
+  };
+  receive_requests();
+  EXPECT_EQ(
+      std::ranges::count_if(std::span(requests_).first(kFlowCount / 2),
+                            [&](const auto& entry) { return *FindSpec(entry.second) == query; }),
+      2);
+
+  for (int restart = 0; restart < 2; ++restart) {
+    EXPECT_TRUE(ServeUntil([&] { return requests_.size() > 2; }));
+    server_.reset();
+    requests_.clear();
+    StartServer();
+  }
+  receive_requests();
+}
+
 TEST_F(ClientTest, AReadThatIsBeingVerifiedIsNotRepeatedAfterARestart) {
   const auto client = Connect().value();
   const PayloadRef payload = MemoryPayload::Copy(std::vector<std::byte>(128 << 20));

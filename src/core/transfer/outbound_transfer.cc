@@ -237,7 +237,8 @@ void OutboundTransfer::SendData() {
   SendDataFrames(transmitter, receiver_, GetQueue(),
                  {group_.GetKey(), flow_id_, range.begin, group_.GetTerms().status, *bytes},
                  capacity);
-  ChargeWindow(bytes->size(), is_resend);
+  // The datagram of a small flow costs its receiver's event loop about as much as a full one.
+  ChargeWindow(size_ < capacity ? capacity : bytes->size(), is_resend);
 }
 
 void OutboundTransfer::ChargeWindow(uint64_t size, bool is_resend) {
