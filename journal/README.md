@@ -118,6 +118,8 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [Recovering from a full disk](full-disk.md)
 - [Direct writes for a busy log](direct-log-writes.md)
 - [Syncs of wide fan-outs on a shared disk](shared-disks.md)
+- [The cost of a small stored flow](stored-flow-cost.md)
+- [The start of a shuffle beside gathers](shuffle-start.md)
 - [Keeping files off the event loop](reads-off-the-loop.md)
 - [A 1 GB flow from memory](large-flow-in-memory.md)
 

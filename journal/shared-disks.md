@@ -50,3 +50,8 @@ The last column is `crossed` on 96 daemons that share one disk of a busy machine
 | Only a sync of a new record is a sample | 41 | 94 | 62, 59 |
 | **That, and the queue is measured by the minimum of each four samples** | | 86 | 67, 67 |
 | No delay at all | | 86 | 65, 32 |
+
+## The delay was removed
+
+On VMs, some of a fan-out's 250 receivers always see a queue, because their wake-ups are late. Those are the receivers that the coflow waits for, and the delay added up to half of the time left to them.
+A host with its own disk gains nothing from it, since only one sync is in flight. See [the cost of a small stored flow](stored-flow-cost.md) for the figures. The run on 256 daemons above was not repeated, and may be back near its first row.

@@ -66,9 +66,15 @@ uint64_t Log::GetMinCapacity() const {
                     options_.min_segment_bytes, options_.max_segment_bytes);
 }
 
-// A segment holds about half a tick of writes.
+// A large segment holds about half a tick of writes. A small one lasts for several ticks, because
+// each rotation costs two syncs and a rename, and each sync checks every segment.
 uint64_t Log::GetTargetCapacity() const {
-  return std::clamp(std::bit_floor(std::max(tick_bytes_, peak_tick_bytes_) / 2), GetMinCapacity(),
+  constexpr uint64_t kTicksPerSmallSegment = 8;
+  constexpr uint64_t kSmallSegmentsPerMaxSegment = 16;
+  const uint64_t tick_bytes = std::max(tick_bytes_, peak_tick_bytes_);
+  const uint64_t small_bytes = std::min(kTicksPerSmallSegment * tick_bytes,
+                                        options_.max_segment_bytes / kSmallSegmentsPerMaxSegment);
+  return std::clamp(std::bit_floor(std::max(tick_bytes / 2, small_bytes)), GetMinCapacity(),
                     options_.max_segment_bytes);
 }
 

@@ -54,27 +54,5 @@ TEST_F(LoadTest, OneTimeoutRecoversALostWindow) {
             2 * 1500 * 1500);
 }
 
-TEST_F(LoadTest, FanOutsShareSyncsOnlyWhileTheDiskIsSlow) {
-  constexpr HostId kReceiverCount = 16;
-  constexpr int kCoflowCount = 40;
-  Start({.host_count = kReceiverCount + 1});
-  std::vector<ExpectedFlow> flows;
-  for (HostId host = 1; host <= kReceiverCount; ++host) flows.push_back({host, host, 0});
-  const auto count_syncs = [&] {
-    const uint64_t first_count = GetHost(1).GetDiskStore()->GetMetrics().log_sync_count;
-    std::vector<Coflow> coflows;
-    coflows.reserve(kCoflowCount);
-    for (int index = 0; index < kCoflowCount; ++index) {
-      coflows.push_back(Launch(0, {.timeout = 200ms, .flows = flows}, 100));
-      cluster->RunFor(10ms);
-    }
-    for (const Coflow& coflow : coflows) ExpectOnTime(coflow);
-    return GetHost(1).GetDiskStore()->GetMetrics().log_sync_count - first_count;
-  };
-  EXPECT_GE(count_syncs(), kCoflowCount);
-  GetHost(1).GetDisk().SetOptions({.sync_latency = 3ms});
-  EXPECT_LT(count_syncs(), kCoflowCount / 2);
-}
-
 }  // namespace
 }  // namespace coflow

@@ -29,9 +29,6 @@ class LogWriterTest : public testing::Test, public Environment {
       RunFor(2 * latency);
     }
   }
-  Duration ChooseFanOutDelay() {
-    return log.ChooseSyncDelay({.flow_count = 250, .max_fan_in = 1}, services.now + 200ms);
-  }
 
   EventQueue queue;
   DiskModel disk{queue, {}, [] {}};
@@ -54,17 +51,6 @@ TEST_F(LogWriterTest, WaitForARunningSyncDoesNotLowerTheMinimumLatency) {
   RunFor(1ms);
   RunSyncs(8, 2ms);
   EXPECT_GT(log.GetMinSyncLatency(), 1900us);
-  EXPECT_EQ(ChooseFanOutDelay(), 0s);
-}
-
-TEST_F(LogWriterTest, OnlyAStandingQueueDelaysTheSyncsOfAFanOut) {
-  for (int round = 0; round < 20; ++round) {
-    RunSyncs(2, 1ms);
-    RunSyncs(1, 20ms);
-    EXPECT_EQ(ChooseFanOutDelay(), 0s);
-  }
-  RunSyncs(20, 10ms);
-  EXPECT_GT(ChooseFanOutDelay(), 10ms);
 }
 
 }  // namespace

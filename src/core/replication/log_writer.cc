@@ -35,31 +35,8 @@ bool LogWriter::RunCallbacks() {
   return has_run;
 }
 
-// A coflow with many receivers needs a sync from each, which saturates storage that they share. So
-// while syncs queue at the device, those with time to spare wait for one another. Occasional slow
-// syncs show no such queue. See journal/shared-disks.md.
-Duration LogWriter::ChooseSyncDelay(const CoflowSpec& spec, Time deadline) {
-  constexpr uint32_t kMinReceiverCount = 16;
-  constexpr Duration kMinQueueingTime = 300us;
-  constexpr int kDelayPerQueueingTime = 64;
-  constexpr Duration kMaxDelay = 120ms;
-  const Duration queueing_time = standing_sync_latency_ - 2 * min_sync_latency_ - kMinQueueingTime;
-  const Duration delay = std::min({kDelayPerQueueingTime * queueing_time,
-                                   (deadline - services_.now) / 2 - 2 * sync_latency_, kMaxDelay});
-  const bool is_delayed =
-      delay > sync_latency_ && spec.flow_count >= uint64_t{kMinReceiverCount} * spec.max_fan_in;
-  return is_delayed ? services_.AddJitter(delay) : Duration::zero();
-}
-
 void LogWriter::AddSyncSample(Duration latency) {
   sync_latency_ += (std::min<Duration>(latency, 4 * sync_latency_ + 100us) - sync_latency_) / 8;
-  constexpr int kWindowSampleCount = 4;
-  window_min_latency_ = std::min(window_min_latency_, latency);
-  if (++window_sample_count_ == kWindowSampleCount) {
-    standing_sync_latency_ = (standing_sync_latency_ + window_min_latency_) / 2;
-    window_min_latency_ = Duration::max();
-    window_sample_count_ = 0;
-  }
   // The minimum rises slowly, to follow a device that has become slower.
   min_sync_latency_ = std::min(latency, min_sync_latency_ + min_sync_latency_ / 1024);
   max_queueing_time_ = std::max(max_queueing_time_, latency - 2 * min_sync_latency_);

@@ -41,8 +41,6 @@ class LogWriter {
   // Returns true if a callback ran.
   bool RunCallbacks();
 
-  // How long the sync of this host's part of a coflow should wait for others to share it.
-  Duration ChooseSyncDelay(const CoflowSpec& spec, Time deadline);
   [[nodiscard]] Duration GetSyncLatency() const { return sync_latency_; }
   [[nodiscard]] Duration GetMinSyncLatency() const {
     return std::min(min_sync_latency_, sync_latency_);
@@ -65,9 +63,6 @@ class LogWriter {
   std::deque<Waiter> waiters_;
   Duration sync_latency_ = 300us;
   Duration min_sync_latency_ = 1s;
-  Duration standing_sync_latency_{};  // The smoothed minimum of a few consecutive samples.
-  Duration window_min_latency_ = Duration::max();
-  int window_sample_count_ = 0;
   Time append_time_;
   Duration max_queueing_time_{};
   Timer sync_timer_;

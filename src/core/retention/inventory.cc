@@ -258,6 +258,19 @@ bool Inventory::WriteReleases(Holding& holding) {
   return true;
 }
 
+// The commit latency shows how slow this host is, and so how long its job needs for the Read.
+// The senders of a short coflow count their wait from the deadline, so the time until then is free.
+Time Inventory::GetLatestSharedReleaseTime(const Holding& holding) const {
+  // The early sync of the release costs more than a few Receipts.
+  constexpr uint32_t kMaxSecondReceiptCount = 4;
+  constexpr int kReadTimePerCommitLatency = 4;
+  if (holding.digest.flow_count <= kMaxSecondReceiptCount) return holding.end_time;
+  if (IsBulk(holding.spec)) return holding.end_time + kLazyDelay;
+  return kLazyDelay +
+         std::clamp(holding.deadline, holding.end_time,
+                    holding.end_time + kReadTimePerCommitLatency * facts_.GetCommitLatency());
+}
+
 // The bytes are dropped before the fact is committed, so that a release frees a full disk.
 void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome) {
   Holding& holding = *GetHolding(spec, key);
@@ -267,11 +280,7 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
   }
   if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
   holding.is_moved |= outcome.IsMoved(services_.options.host);
-  // With an early sync, one Receipt reports both the success and the release. That sync costs more
-  // than a few Receipts.
-  constexpr uint32_t kMaxSecondReceiptCount = 4;
-  const bool can_share_receipts = holding.digest.flow_count > kMaxSecondReceiptCount &&
-                                  services_.now < holding.end_time + kLazyDelay / 2;
+  const bool can_share_receipts = services_.now < GetLatestSharedReleaseTime(holding);
   holding.release_time = services_.now;
   holding.is_release_pending = holding.NeedsCopies() && holding.was_sealed && !holding.is_moved;
   holding.end_time = std::max(holding.deadline, services_.now);

@@ -190,6 +190,9 @@ class Inventory {
   bool WriteReleases(Holding& holding);
   // Releases an unreleased holding although no job has.
   void ExpireHolding(Holding& holding);
+  // A release before this time is committed at once, so that one Receipt reports both it and the
+  // success.
+  [[nodiscard]] Time GetLatestSharedReleaseTime(const Holding& holding) const;
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
   void SetQuarantine(Holding& holding, Quarantine quarantine);

@@ -272,7 +272,8 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
           if (is_written) {
             release->reply_time =
                 std::max(services_.now + delay, facts_.GetLease().GetPredecessorExpiry());
-            release->timer.Set(release->reply_time);
+            const Time time = release->reply_time;
+            delay > 0s ? release->timer.SetLazily(time) : release->timer.Set(time);
           } else {
             release->is_committing = false;
             NoteChange(key);

@@ -14,10 +14,15 @@ void ReceiptSender::HandleChange(Holding& holding) {
   Pass& pass = passes_.try_emplace(holding.key, *this, holding.key).first->second;
   pass.next_index = 0;
   // A job usually releases a coflow right after its success, and one Receipt then reports both.
-  const Duration delay =
-      state == HoldingState::kRetained && !holding.spec.recomputable ? kLazyDelay : 0s;
-  pass.timer.SetIfEarlier(
-      std::clamp(pass.acknowledgement_time, services_.now, services_.now + delay));
+  Time time = services_.now;
+  if (state == HoldingState::kRetained && !holding.spec.recomputable) {
+    time = inventory_.GetLatestSharedReleaseTime(holding);
+    // Another commit may include the release. That chance is worth a timer only if the time does
+    // not matter, or if the port has little room for datagrams.
+    if (IsBulk(holding.spec) || timing_.GetSharingDelay(holding.spec, services_.options.host) > 0s)
+      time = std::max(time, services_.now + kLazyDelay);
+  }
+  pass.timer.SetIfEarlier(std::max(std::min(pass.acknowledgement_time, time), services_.now));
 }
 
 void ReceiptSender::AddAcknowledgement(CoflowKey key, HostId sender, Time time) {
@@ -36,7 +41,8 @@ Duration ReceiptSender::GetPostDelay(const Holding& holding) const {
   if (holding.outcome.IsSuccess()) {
     // Senders count their wait from the deadline, so the time left until then is free.
     delay += std::clamp(holding.deadline - services_.now, Duration::zero(), 2 * delay);
-    delay = std::max(delay, std::min(kSuccessDelayPerFlow * (spec.flow_count - 1), kLazyDelay));
+    const int64_t other_flow_count = std::ssize(holding.manifest->GetFlows()) - 1;
+    delay = std::max(delay, std::min(kSuccessDelayPerFlow * other_flow_count, kLazyDelay));
   }
   return std::max(delay, kPacedDelay);
 }

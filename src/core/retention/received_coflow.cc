@@ -273,13 +273,12 @@ std::function<void()> ReceivedCoflow::MakeSyncCallback(ReceiveState state) {
 void ReceivedCoflow::AdvanceSync() {
   const CoflowSpec& spec = view_->spec;
   if (state_ == ReceiveState::kSyncing) {
-    LogWriter& log = layers_.log;
     std::function<void()> on_synced = MakeSyncCallback(ReceiveState::kChecking);
     if (spec.recomputable) return on_synced();
     // A lead on this host commits its decision after the manifest, and so commits both at once.
-    if (spec.lead == services_.options.host) return log.WaitUntilDurable(0s, std::move(on_synced));
-    layers_.facts.WaitUntilCommitted(log.ChooseSyncDelay(spec, view_->GetDeadline()),
-                                     std::move(on_synced));
+    if (spec.lead == services_.options.host)
+      return layers_.log.WaitUntilDurable(0s, std::move(on_synced));
+    layers_.facts.WaitUntilCommitted(0s, std::move(on_synced));
   } else if (state_ == ReceiveState::kChecking) {
     layers_.scrubber.CheckBlobs(GetKey(), MakeSyncCallback(ReceiveState::kRepairing));
   } else if (holding_->manifest->CountAbsentFlows() == 0) {
@@ -288,6 +287,8 @@ void ReceivedCoflow::AdvanceSync() {
     if (CanResume(spec)) view_->host_state.manifest_sum = holding_->digest.sum;
     view_->host_state.can_echo_nonce = !spec.recomputable && spec.lead != services_.options.host;
     view_->ReportLazily();
+    // The acknowledgements share the datagram of that Report.
+    if (is_sent_by_lead_ && ack_time_ != kNever) SetTimeout(ack_time_, services_.now);
   }
 }
 

@@ -42,9 +42,11 @@ Time Timing::GetProposalDeadline(const CoflowSpec& spec, Time deadline) const {
 Duration Timing::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
   constexpr uint64_t kControlDatagramBytes = 130;
   constexpr uint64_t kDelayPerPortTime = 48;
-  return std::min(ComputeWireTime(spec.flow_count * kControlDatagramBytes * kDelayPerPortTime,
-                                  services_.GetLinkMbps(host)),
-                  kMaxSharingDelay);
+  // A shorter wait seldom saves a datagram, and costs a wake-up.
+  constexpr Duration kMinSharingDelay = 2500us;
+  const Duration delay = ComputeWireTime(
+      spec.flow_count * kControlDatagramBytes * kDelayPerPortTime, services_.GetLinkMbps(host));
+  return delay < kMinSharingDelay ? 0s : std::min(delay, kMaxSharingDelay);
 }
 
 Duration Timing::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const {

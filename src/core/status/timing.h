@@ -43,7 +43,7 @@ class Timing {
   [[nodiscard]] Time GetProposalDeadline(const CoflowSpec& spec, Time deadline) const;
 
   // How long a frame that nobody waits for may wait for a datagram to share. It grows with the
-  // port time that one datagram for each flow would take, so it is negligible on a fast link.
+  // port time that one datagram for each flow would take, so it is zero on a fast link.
   [[nodiscard]] Duration GetSharingDelay(const CoflowSpec& spec, HostId host) const;
   // The longest that `receiver` holds the acknowledgement of an Offer, for a Grant or the outcome
   // to replace it.

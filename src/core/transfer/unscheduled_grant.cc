@@ -23,9 +23,9 @@ uint64_t ComputeUnscheduledSize(const Ports& ports, const CoflowSpec& spec,
   if (size > kMaxUnscheduledFlowBytes) return 0;
   const auto buffer_bytes = static_cast<double>(services.options.port_buffer_bytes);
   const Duration budget_time = std::max<Duration>(
-      Scale(std::min(spec.timeout, kBulkTimeout), transport.unscheduled_timeout_share),
-      HasSeveralReceivers(spec) ? kMinShuffleUnscheduledTime
-                                : std::max(kMinUnscheduledTime, transmitter.GetRtt().GetBase()));
+      {Scale(std::min(spec.timeout, kBulkTimeout), transport.unscheduled_timeout_share),
+       HasSeveralReceivers(spec) ? kMinShuffleUnscheduledTime : kMinUnscheduledTime,
+       transmitter.GetRtt().GetBase()});
   const double budget =
       std::min(static_cast<double>(budget_time.count()) * ports.GetPeerMbps(receiver) / 8000,
                buffer_bytes * transport.unscheduled_buffer_count);
