@@ -55,6 +55,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [What admission may take for an overload](admission.md)
 - [A limit on a lead's running gathers](concurrency-limit.md)
 - [Needless shedding, and a slow host's second round trip](needless-shedding.md)
+- [An overload of gathers and stored coflows together](mixed-overload.md)
 - [Measuring the base round trip](base-round-trip.md)
 - [Shedding by one controller, measured end to end](shedding.md)
 - [Shedding stored coflows in their spec](shedding-in-the-spec.md)

@@ -1,6 +1,6 @@
 # K105: One paused server got gathers to other, idle hosts shed
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test of gathers.
 
@@ -16,5 +16,6 @@ That alone left 14 of 30 refused. So 16 demotions in a row by one host count onl
 
 **Tests.** `GatherRecoveryTest.OneLateHostShedsNoGatherToAnother`. Script: `gather/paused_server_sheds_other_hosts`.
 
-**Regression.** At commit 0c246f63 the script refused 2 and 3 of its 30 gathers in two of four runs, and none in three runs of 0.6.0. The cause is not found;
-[hosts now judge their own overload](../needless-shedding.md). `make test-known-issues` omits the script, because it does not always fail.
+**Regression.** At commit 0c246f63 the script refused 2 and 3 of its 30 gathers in about half of its runs, and none with 0.6.0. A trace showed four demoted gathers in a row starting the lead's threshold.
+Once [hosts judged their own overload](../needless-shedding.md), the paused host had a threshold before its first demotion. With a threshold each demotion is a sample, and the first 16 counted against the lead.
+Now a demotion counts against the lead only if another host made the one before it.

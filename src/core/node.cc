@@ -91,6 +91,8 @@ struct Node::Impl {
       has_stored_input = true;
       return stored->HandleRequest(handle, uid, std::move(request));
     }
+    if (stored && std::holds_alternative<GatherRequest>(request))
+      stored->SubscribeToLimits(handle.client, uid);
     Result<> result = std::visit(
         [&]<typename Body>(Body& body) -> Result<> {
           if constexpr (requires { gathers.HandleRequest(handle, uid, std::move(body)); }) {

@@ -61,8 +61,9 @@ struct ControllerState {
   uint8_t delay = 0;
   uint16_t baseline = 0;
   uint8_t expired_share = 0;
-  uint32_t peak_delay_ms = 0;  // 0 from release 0.6.0.
-  uint32_t running_count = 0;  // In sixteenths. `threshold` is that of a lead with this count.
+  uint32_t peak_delay_ms = 0;   // 0 from release 0.6.0.
+  uint32_t running_count = 0;   // In sixteenths. `threshold` is that of a lead with this count.
+  uint8_t transport_share = 0;  // Of the queueing; see DelaySample::transport_delay.
 };
 
 // Any host to any host: the state of the overload controller of `scope`.
@@ -78,7 +79,8 @@ struct ThresholdFrame {
     codec(scope.uid, scope.service, scope.role, scope.host, author, age_ms, user_share,
           state.threshold, state.timeout_ms, state.delay, state.baseline, state.expired_share);
     if (Codec::kIsDecoder || state.peak_delay_ms != 0)
-      SerializeTrailingFields(codec, state.peak_delay_ms, state.running_count);
+      SerializeTrailingFields(codec, state.peak_delay_ms, state.running_count,
+                              state.transport_share);
     codec.Require(scope.role <= HostRole::kParticipant);
   }
 };

@@ -230,7 +230,8 @@ TEST_F(GatherRecoveryTest, SlowHandlerIsNotMistakenForAQueue) {
 
 TEST_F(GatherRecoveryTest, OneLateHostShedsNoGatherToAnother) {
   // With few workers, the late host rejects calls; with many, they expire.
-  for (const uint32_t count : {4, 10'000}) {
+  for (const uint32_t count : {4, 16, 32, 48, 64, 128, 10'000}) {
+    SCOPED_TRACE(count);
     worker_count = count;
     Start({.host_count = 3, .fabric = {.link_mbps = 10'000}});
     handler = [&](HostId host, const ServiceCall& call) {

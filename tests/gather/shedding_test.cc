@@ -1,4 +1,5 @@
-// Overloads of a queue that no plan sees: each host's job answers from one thread of its own.
+// Overloads of a queue that no plan sees: each host's job answers from one thread of its own, or
+// the daemons' CPUs are too slow.
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -27,6 +28,7 @@ class SheddingTest : public testing::Test {
     uint32_t uid = 1;
     uint32_t weight = 1;
     std::optional<SheddingRank> rank;
+    bool is_stored = false;  // Each shard then sends a stored flow to the lead.
 
     bool is_counted = false;
     double offered_count = 0;
@@ -63,7 +65,7 @@ class SheddingTest : public testing::Test {
       for (Load& load : loads_) {
         load.is_counted = time >= uncounted_time && time < uncounted_time + counted_time;
         for (int count = std::poisson_distribution(load.rate / 1000)(random_); count > 0; --count) {
-          StartGather(load);
+          load.is_stored ? StartStoredCoflow(load) : StartGather(load);
         }
       }
       cluster->RunFor(1ms);
@@ -78,12 +80,7 @@ class SheddingTest : public testing::Test {
                           .weight = load.weight,
                           .requests = {MemoryPayload::Copy({})},
                           .shedding_rank = load.rank};
-    std::vector<HostId> hosts = load.shards;
-    if (load.random_shard_count > 0) {
-      std::ranges::shuffle(hosts, random_);
-      hosts.resize(load.random_shard_count);
-    }
-    for (const HostId host : hosts) request.shards.push_back({host});
+    for (const HostId host : DrawShards(load)) request.shards.push_back({host});
     if (!load.replicas.empty()) request.shards.push_back(load.replicas);
     request.callback_delay = load.callback_delay;
     load.offered_count += load.is_counted;
@@ -98,6 +95,22 @@ class SheddingTest : public testing::Test {
       load.complete_count += is_complete;
       load.shed_count += update->miss_reason == MissReason::kRefused;
     });
+  }
+
+  void StartStoredCoflow(Load& load) {
+    const HostId lead = load.leads[random_() % load.leads.size()];
+    CoflowOptions coflow{.id = ++last_coflow_id_, .timeout = load.timeout};
+    for (const HostId host : DrawShards(load)) coflow.flows.push_back({host, lead, host});
+    cluster->GetHost(lead).SetUid(load.uid);
+    const CoflowSpec spec = *cluster->GetHost(lead).CreateSpec(coflow);
+    load.offered_count += load.is_counted;
+    load.shed_count += load.is_counted && spec.is_shed;
+    cluster->GetHost(lead).Submit(OpenRequest{spec, coflow.flows, /*watch=*/false});
+    if (spec.is_shed) return;
+    for (const ExpectedFlow& flow : coflow.flows) {
+      cluster->GetHost(flow.sender).SetUid(load.uid);
+      cluster->GetHost(flow.sender).Submit(MakeSendRequest(spec, flow.id, {flow.id, 100}, lead));
+    }
   }
 
   // Every host leads and serves gathers of 30 shards, with timeouts of 40 to 240 ms. The worst
@@ -130,6 +143,15 @@ class SheddingTest : public testing::Test {
   std::vector<SheddingRank> received_ranks;
 
  private:
+  std::vector<HostId> DrawShards(const Load& load) {
+    std::vector<HostId> hosts = load.shards;
+    if (load.random_shard_count > 0) {
+      std::ranges::shuffle(hosts, random_);
+      hosts.resize(load.random_shard_count);
+    }
+    return hosts;
+  }
+
   // Returns false if the callback would end after `deadline`, in which case it does not run.
   bool QueueCallback(Load& load, Time deadline) {
     if (load.callback_time == Duration::zero()) return true;
@@ -163,6 +185,7 @@ class SheddingTest : public testing::Test {
   std::deque<Load> loads_;
   std::map<HostId, Time> idle_times_;
   std::mt19937_64 random_{1};
+  CoflowId last_coflow_id_ = 0;
 };
 
 TEST_F(SheddingTest, OverloadKeepsItsGoodputAndEndsWithinASecond) {
@@ -417,6 +440,71 @@ TEST_F(SheddingTest, UserWithALargeShareWeightIsNotShedForAnother) {
   const Load& preferred = AddLoad({.rate = 0.7 * kCapacity, .leads = {7}, .uid = 2});
   Run(4s, 3s);
   EXPECT_GT(preferred.complete_count, 0.95 * preferred.offered_count);
+}
+
+TEST_F(SheddingTest, StoredCoflowsDoNotTakeOverloadedCpusFromGathers) {
+  options.store_kind = StoreKind::kTiming;
+  options.datagram_cpu_time = 500us;
+  Start(/*host_count=*/64);
+  std::vector<HostId> hosts;
+  for (HostId host = 0; host < 64; ++host) {
+    service_times[host] = 1us;
+    hosts.push_back(host);
+  }
+  Load& gathers = AddLoad(
+      {.rate = 250, .leads = hosts, .shards = hosts, .random_shard_count = 20, .timeout = 200ms});
+  Load& stored = AddLoad({.rate = 25,
+                          .leads = hosts,
+                          .shards = hosts,
+                          .random_shard_count = 60,
+                          .timeout = 200ms,
+                          .is_stored = true});
+  Run(500ms, 1s);
+  EXPECT_EQ(gathers.shed_count, 0);
+  const double normal_count = gathers.complete_count;
+  EXPECT_GT(normal_count, 0.9 * gathers.offered_count);
+  gathers.rate *= 8;
+  stored.rate *= 8;
+  Run(2s, 1s);
+  EXPECT_GT(gathers.complete_count, normal_count);
+  EXPECT_GT(stored.shed_count / stored.offered_count, gathers.shed_count / gathers.offered_count);
+}
+
+TEST_F(SheddingTest, OverloadedJobShedsNoStoredCoflow) {
+  options.store_kind = StoreKind::kTiming;
+  Start();
+  const Load& gathers = AddLoad({.rate = 4 * kCapacity});
+  const Load& stored = AddLoad({.rate = 20, .is_stored = true});
+  Run(0s, 3s);
+  EXPECT_GT(gathers.shed_count, 0.5 * gathers.offered_count);
+  EXPECT_EQ(stored.shed_count, 0);
+}
+
+TEST_F(SheddingTest, OverloadedCpusShedOnlyTheStoredCoflowsThatNeedThem) {
+  options.store_kind = StoreKind::kTiming;
+  options.datagram_cpu_time = 1ms;
+  options.first_slow_host = 1;
+  options.last_slow_host = 3;
+  Start(/*host_count=*/32);
+  for (const HostId host : {1, 2, 3}) service_times[host] = 1us;
+  std::vector<HostId> leads;
+  for (HostId host = 16; host < 32; ++host) leads.push_back(host);
+  const Load& gathers = AddLoad({.rate = 4 * kCapacity, .leads = leads});
+  const Load& involved = AddLoad({.rate = 10, .leads = leads, .is_stored = true});
+  const Load& uninvolved =
+      AddLoad({.rate = 10, .leads = leads, .shards = {10, 11, 12}, .is_stored = true});
+  Run(2s, 4s);
+  EXPECT_GT(involved.shed_count / involved.offered_count,
+            gathers.shed_count / gathers.offered_count);
+  EXPECT_EQ(uninvolved.shed_count, 0);
+}
+
+TEST_F(SheddingTest, TimeoutsThatTheQueueExceedsAreShedFirst) {
+  Start();
+  const Load& long_timeouts = AddLoad({.rate = 2 * kCapacity, .timeout = 300ms});
+  const Load& short_timeouts = AddLoad({.rate = kCapacity, .timeout = 20ms});
+  Run(2s, 2s);
+  EXPECT_GT(long_timeouts.complete_count + short_timeouts.complete_count, 0.9 * 2 * kCapacity);
 }
 
 TEST_F(SheddingTest, NestedGatherKeepsTheRankOfItsRoot) {

@@ -18,6 +18,45 @@ bool WereGrantsWithheld(const ShardTable& table, Time time) {
   return 2 * count > table.GetSize();
 }
 
+std::vector<HostDelay> ListHostDelays(Ports& ports, const Query& query,
+                                      const GatherRequest& request, const ShardTable& table,
+                                      bool has_failed) {
+  const Time now = ports.GetServices().now;
+  std::vector<HostDelay> delays;
+  delays.reserve(table.GetSize());
+  const Duration lead_delay = query.age + request.callback_delay;
+  const Duration transport_offset = query.age - ports.GetBaseRtt();
+  for (const Shard& shard : table.GetShards()) {
+    if (shard.HasResult() || shard.receiver) {
+      const Duration handler_time = shard.handler_time - shard.optional_wait;
+      const Duration delay = lead_delay + shard.lateness + handler_time;
+      const bool is_error = shard.state == ShardState::kFailed;
+      const bool is_late_error =
+          is_error && has_failed && shard.lateness > Scale(request.timeout, kLateErrorShare);
+      delays.push_back(
+          {.host = shard.host,
+           .delay = std::min(delay, request.timeout),
+           .has_expired = is_late_error || delay >= request.timeout,
+           .handler_time = handler_time,
+           .lead_time = lead_delay + shard.socket_delay,
+           .transport_delay = is_error ? Duration::zero() : transport_offset + shard.lateness});
+    } else if (has_failed && now >= request.deadline && shard.state > ShardState::kUngranted &&
+               // A dead host is no sign of an overload.
+               (ports.GetPeers().IsResponsive(shard.host, request.deadline - request.timeout) ||
+                table.GetHostDelay(shard) > Duration::zero())) {
+      const Duration lateness = now - shard.GetDueTime({});
+      const bool has_responded = shard.last_progress != CallProgress::kUnknown;
+      delays.push_back(
+          {.host = shard.host,
+           .delay = std::clamp<Duration>(lead_delay + lateness, 0s, request.timeout),
+           .has_expired = true,
+           .lead_time = lead_delay,
+           .transport_delay = has_responded ? Duration::zero() : transport_offset + lateness});
+    }
+  }
+  return delays;
+}
+
 }  // namespace
 
 uint32_t CountRequiredReplies(const GatherRequest& request, uint32_t shard_count) {
@@ -94,46 +133,20 @@ void ReportShedGather(NodeServices& services, RequestHandle handle, const Query&
 void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& request,
                         const ShardTable& table, const std::optional<DemotionCause>& cause) {
   const NodeServices& services = ports.GetServices();
+  LoadShedder& shedder = ports.GetShedder();
   const bool has_failed =
       table.GetCount(ShardState::kDelivered) < CountRequiredReplies(request, table.GetSize());
-  const Time start_time = request.deadline - request.timeout;
-  const Duration age = services.now - start_time;
-  if (cause) {
-    if (has_failed) ports.GetShedder().RecordDemotedMiss(query, cause->host);
-    return;
-  }
+  if (cause && !has_failed) return;
+  // A demotion delays the responses at a port, but not at the lead's CPU.
+  if (cause && (cause->host != services.options.host || cause->bottleneck != Bottleneck::kCpu))
+    return shedder.RecordDemotedMiss(query, cause->host);
+  const std::vector<HostDelay> delays = ListHostDelays(ports, query, request, table, has_failed);
   // A plan that overestimates its port's capacity has victims that it has not demoted.
-  if (has_failed && age >= request.timeout &&
-      WereGrantsWithheld(table, start_time + request.timeout / 2)) {
-    return ports.GetShedder().RecordDemotedMiss(query, services.options.host);
+  if (cause || (has_failed && services.now >= request.deadline &&
+                WereGrantsWithheld(table, request.deadline - request.timeout / 2))) {
+    return shedder.RecordDemotedMiss(query, services.options.host, delays);
   }
-  Peers& peers = ports.GetPeers();
-  std::vector<HostDelay> delays;
-  delays.reserve(table.GetSize());
-  const Duration lead_delay = query.age + request.callback_delay;
-  for (const Shard& shard : table.GetShards()) {
-    if (shard.HasResult() || shard.receiver) {
-      const Duration handler_time = shard.handler_time - shard.optional_wait;
-      const Duration delay = lead_delay + shard.lateness + handler_time;
-      const bool is_late_error = shard.state == ShardState::kFailed && has_failed &&
-                                 shard.lateness > Scale(request.timeout, kLateErrorShare);
-      delays.push_back({shard.host, std::min(delay, request.timeout),
-                        is_late_error || delay >= request.timeout, handler_time,
-                        lead_delay + shard.socket_delay});
-    } else if (has_failed && age >= request.timeout && shard.state > ShardState::kUngranted) {
-      const Duration delay = lead_delay + services.now - shard.GetDueTime({});
-      // A dead host is no sign of an overload.
-      if (peers.IsResponsive(shard.host, start_time) ||
-          table.GetHostDelay(shard) > Duration::zero())
-        delays.push_back({shard.host,
-                          std::clamp<Duration>(delay, 0s, request.timeout),
-                          /*has_expired=*/true,
-                          {},
-                          lead_delay});
-    }
-  }
-  if (delays.empty()) return;
-  ports.GetShedder().RecordGatherDelays(query, delays);
+  if (!delays.empty()) shedder.RecordGatherDelays(query, delays);
 }
 
 void RecordCallDelay(Ports& ports, const Call& call) {
@@ -149,7 +162,8 @@ void RecordCallDelay(Ports& ports, const Call& call) {
                 .has_expired = call.IsUnanswered(),
                 .timeout = call.timeout,
                 .rank_bound = call.shedding_rank.upper_bound / kRankScale,
-                .handler_time = call.handler_time_us * 1us},
+                .handler_time = call.handler_time_us * 1us,
+                .transport_delay = call.socket_delay},
        .planned_wait = is_port_busy ? call.timeout : queue_time});
 }
 
@@ -162,7 +176,8 @@ void RecordExpiredRequest(Ports& ports, const RequestFrame& frame) {
        .time = {.delay = std::min(ports.GetServices().socket_delay, body.timeout),
                 .has_expired = true,
                 .timeout = body.timeout,
-                .rank_bound = body.shedding_rank.upper_bound / kRankScale}});
+                .rank_bound = body.shedding_rank.upper_bound / kRankScale,
+                .transport_delay = ports.GetServices().socket_delay}});
 }
 
 }  // namespace coflow

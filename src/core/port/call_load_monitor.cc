@@ -21,6 +21,7 @@ std::optional<OverloadController> CallLoadMonitor::AddCall(Time now, const CallS
   if (is_saturated && controller_.ComputeQueueing(mean_delay_) > 2 * tuning.target_queueing) {
     sample.delay = std::max(sample.delay, mean_delay_);
     sample.has_expired = true;
+    sample.transport_delay = sample.delay;
   }
   LeadLoad load{.max_rank_bound = max_rank_.value};
   controller_.AddSample(now, sample, load);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxServiceCount = 4096;
 constexpr size_t kMaxEndedQueryCount = 1024;
+// A coflow that involves a twentieth of the late hosts almost always involves one of this many.
+constexpr size_t kMaxLateHostCount = 64;
 
 DemotionCause MakeCause(HostId host, PortSide side) {
   return {.host = host, .side = side, .bottleneck = Bottleneck::kUnplanned};
@@ -30,6 +32,12 @@ Duration BoundCommonDelay(std::span<const HostDelay> delays, Projection get_dela
   std::ranges::nth_element(sorted, median);
   const Duration min_delay = *std::min_element(sorted.begin(), median + 1);
   return min_delay + Scale(*median - min_delay, kOverloadTuning.tail_factor);
+}
+
+// Whether the hosts' part of a delay is well above what `controller` would keep.
+bool AreHostsLate(const OverloadController& controller, Duration remote_delay, Duration timeout) {
+  return remote_delay >
+         controller.GetBaseline() + Scale(timeout, 2 * kOverloadTuning.target_queueing);
 }
 
 }  // namespace
@@ -58,6 +66,19 @@ void LoadShedder::Service::RemoveHandledQueries(Time now) {
   }
 }
 
+void LoadShedder::Service::SetLateHosts(HostId lead, const HostDelay& lead_delay,
+                                        std::span<const HostDelay> delays) {
+  late_hosts.clear();
+  if (lead_delay.lead_time > lead_delay.GetRemoteDelay()) late_hosts.push_back(lead);
+  for (const HostDelay& delay : delays.first(std::min(delays.size(), kMaxLateHostCount)))
+    late_hosts.push_back(delay.host);
+}
+
+const LoadShedder::Service* LoadShedder::FindService(ServiceId id) const {
+  const auto found = led_services_.find(id);
+  return found != led_services_.end() ? &found->second : nullptr;
+}
+
 LeadLoad LoadShedder::MeasureLoad(uint32_t uid, const Service& service) const {
   return {.max_rank_bound = service.max_rank.value,
           .user_share = table_.GetShares().ComputeShare(uid),
@@ -84,7 +105,7 @@ const OverloadController& LoadShedder::GetLeadController(ServiceId id,
                                                          const Service& service) const {
   const OverloadController* shared = FindSharedController(id, service);
   // A lead that starts the shared controller leaves its first state there, which sheds little.
-  const bool is_following = shared != nullptr && service.is_following &&
+  const bool is_following = shared != nullptr && services_.now >= service.independence_expiry &&
                             (!service.controller.IsShedding(services_.now) ||
                              shared->GetUpdateTime() >= service.controller.GetUpdateTime());
   return is_following ? *shared : service.controller;
@@ -145,52 +166,87 @@ void LoadShedder::CheckStall(ServiceId id, Service& service, const Query& query)
   }
 }
 
-std::vector<HostThreshold> LoadShedder::ListStoredThresholds(uint32_t uid) const {
-  const ServiceId id(uid, kStoredService);
-  const auto found = led_services_.find(id);
-  if (!HasThresholds() || found == led_services_.end()) return {};
-  const Service& service = found->second;
-  const LeadLoad load = MeasureLoad(uid, service);
-  const OverloadController& controller = GetLeadController(id, service);
+// A stored coflow has no replicas and no sample for each host, and many leads have few of them. So
+// it must also pass the thresholds that the user's gathers have for a queue in the transport.
+void LoadShedder::AppendStoredThresholds(const ThresholdScope& scope,
+                                         const OverloadController& controller,
+                                         std::vector<HostThreshold>& thresholds) const {
+  const bool is_stored = scope.service == kStoredService;
+  if (!is_stored && !controller.IsTransportQueue()) return;
+  const Service* service = FindService({scope.uid, scope.service});
+  const Service* stored = FindService({scope.uid, kStoredService});
+  LeadLoad load = service != nullptr ? MeasureLoad(scope.uid, *service) : LeadLoad{};
+  if (!is_stored) load.baseline = controller.GetBaseline();
   // The clients apply these to any timeout.
-  const Duration timeout = controller.GetTimeUnit();
-  std::vector<HostThreshold> thresholds = ListHostThresholds(id, timeout, load);
-  const double lead_threshold = controller.ComputeThreshold(services_.now, timeout, load);
-  if (lead_threshold == kNoThreshold) return thresholds;
-  const HostThreshold own{services_.options.host,
-                          static_cast<int32_t>(lead_threshold * kRankScale)};
-  auto position = std::ranges::lower_bound(thresholds, own.host, {}, &HostThreshold::host);
-  if (position == thresholds.end() || position->host != own.host)
-    position = thresholds.insert(position, own);
-  position->threshold = std::min(position->threshold, own.threshold);
+  const Duration timeout = std::max(
+      controller.GetTimeUnit(), stored != nullptr ? stored->controller.GetTimeout() : Duration{});
+  const double threshold = controller.ComputeThreshold(services_.now, timeout, load) -
+                           (is_stored ? 0 : std::log(kOverloadTuning.stored_flow_cost));
+  if (threshold == kNoThreshold) return;
+  const auto append = [&](HostId host) {
+    thresholds.push_back({host, static_cast<int32_t>(threshold * kRankScale)});
+  };
+  if (scope.role == HostRole::kParticipant) return append(scope.host);
+  const HostId self = services_.options.host;
+  const bool is_following =
+      service == nullptr ||
+      &GetLeadController({scope.uid, scope.service}, *service) != &service->controller;
+  if (scope.host != (is_following ? kUnknownHost : self)) return;
+  if (is_stored) return append(self);
+  if (service != nullptr) std::ranges::for_each(service->late_hosts, append);
+}
+
+std::vector<HostThreshold> LoadShedder::ListStoredThresholds(uint32_t uid) const {
+  std::vector<HostThreshold> thresholds;
+  table_.VisitUser(uid, [&](const ThresholdScope& scope, const OverloadController& controller) {
+    AppendStoredThresholds(scope, controller, thresholds);
+  });
+  std::ranges::sort(thresholds, {}, [](const HostThreshold& entry) {
+    return std::pair(entry.host, entry.threshold);
+  });
+  const auto is_same_host = [](HostThreshold left, HostThreshold right) {
+    return left.host == right.host;
+  };
+  thresholds.erase(std::unique(thresholds.begin(), thresholds.end(), is_same_host),
+                   thresholds.end());
   return thresholds;
+}
+
+// A standing queue delays all queries that pass it, so a fast one shows that this lead's do not.
+// An expired one was not fast, however short its timeout.
+void LoadShedder::AddRemoteSample(ServiceId id, Service& service, const DelaySample& sample,
+                                  const LeadLoad& load) {
+  const Time now = services_.now;
+  const OverloadController* followed = FindSharedController(id, service);
+  if ((followed != nullptr ? *followed : service.controller).IsQueued(sample.delay)) {
+    service.independence_expiry = Time::min();
+  } else if (!sample.has_expired &&
+             (followed == nullptr || followed->HasQueue() || now < service.independence_expiry)) {
+    service.independence_expiry = now + kOverloadTuning.fast_sample_lifetime;
+  }
+  if (followed == nullptr) return;
+  OverloadController updated = *followed;
+  updated.AddSample(now, sample, load);
+  table_.Publish({id.first, id.second, HostRole::kLead}, updated);
 }
 
 void LoadShedder::AddLeadSample(ServiceId id, Service& service, const DelaySample& sample,
                                 Duration lead_time, const LeadLoad& load) {
   const Time now = services_.now;
-  const ThresholdScope shared_scope{id.first, id.second, HostRole::kLead};
-  OverloadController& own = service.controller;
-  const OverloadController* followed = FindSharedController(id, service);
   // Other leads share no queue with this one's socket, port or caller.
   DelaySample remote = sample;
   remote.delay -= lead_time;
-  // A standing queue delays all queries that pass it, so a fast one shows that this lead's do not.
-  if (followed == nullptr || followed->HasQueue() || followed->IsQueued(remote.delay)) {
-    service.is_following = (followed != nullptr ? *followed : own).IsQueued(remote.delay);
-  }
-  if (followed != nullptr) {
-    OverloadController updated = *followed;
-    updated.AddSample(now, remote, load);
-    table_.Publish(shared_scope, updated);
-  }
+  AddRemoteSample(id, service, remote, load);
+  OverloadController& own = service.controller;
   const bool was_shedding = own.IsShedding(now);
   own.AddSample(now, sample, load);
   if (!was_shedding && !own.IsShedding(now)) return;
   table_.Publish({id.first, id.second, HostRole::kLead, services_.options.host}, own);
   // Only a new threshold is shared, because a slow lead's own would soon be too low for the others.
+  const ThresholdScope shared_scope{id.first, id.second, HostRole::kLead};
   const OverloadController* shared = table_.Find(shared_scope);
-  if (!was_shedding && lead_time <= remote.delay &&
+  if (!was_shedding &&
+      (lead_time <= remote.delay || AreHostsLate(own, remote.delay, own.GetTimeout())) &&
       (shared == nullptr || !shared->IsShedding(now))) {
     table_.Publish(shared_scope, own);
   }
@@ -226,7 +282,8 @@ void LoadShedder::RecordDelays(const Query& query, const std::optional<HostDelay
 void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDelay> delays) {
   const auto found = led_services_.find(ServiceId(query.uid, query.service));
   if (found == led_services_.end()) return;
-  auto& [last, previous] = found->second.slowest_delays;
+  Service& service = found->second;
+  auto& [last, previous] = service.slowest_delays;
   const HostDelay& slowest = *std::ranges::max_element(delays, {}, &HostDelay::delay);
   std::optional<HostDelay> second;
   for (const HostDelay& delay : delays) {
@@ -238,10 +295,20 @@ void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDel
   if (second || slowest.host == services_.options.host) previous = second.value_or(slowest);
   last = slowest;
   HostDelay lead_delay = previous && previous->delay < slowest.delay ? *previous : slowest;
-  if (const Duration bound = BoundCommonDelay(delays, &HostDelay::delay); bound < lead_delay.delay)
-    lead_delay = {.delay = bound, .handler_time = std::min(lead_delay.handler_time, bound)};
+  if (const Duration bound = BoundCommonDelay(delays, &HostDelay::delay);
+      bound < lead_delay.delay) {
+    const auto expired_count = std::ranges::count(delays, true, &HostDelay::has_expired);
+    lead_delay = {.delay = bound,
+                  .has_expired = 2 * expired_count > std::ssize(delays),
+                  .handler_time = std::min(lead_delay.handler_time, bound)};
+  }
+  lead_delay.transport_delay = BoundCommonDelay(delays, [](const HostDelay& delay) {
+    return delay.transport_delay.value_or(Duration::zero());
+  });
   const Duration remote_bound = BoundCommonDelay(delays, &HostDelay::GetRemoteDelay);
   lead_delay.lead_time = std::max(lead_delay.delay - remote_bound, Duration::zero());
+  if (query.lead_threshold != kNoThreshold || service.controller.IsQueued(lead_delay.delay))
+    service.SetLateHosts(services_.options.host, lead_delay, delays);
   RecordDelays(query, lead_delay, delays);
 }
 
@@ -261,26 +328,37 @@ void LoadShedder::RecordCall(const CallSample& call) {
   if (call.time.has_expired) table_.SendUpdate(call.lead);
 }
 
-void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
+void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host,
+                                    std::span<const HostDelay> delays) {
   Service* service = EndQuery(query);
   if (service == nullptr) return;
+  const HostId self = services_.options.host;
   service->demoted_share += (1 - service->demoted_share) / kOverloadTuning.count_window;
   const bool is_same_host = std::exchange(service->demoting_host, demoting_host) == demoting_host &&
-                            demoting_host != services_.options.host;
+                            demoting_host != self;
   service->same_host_demotion_count = is_same_host ? service->same_host_demotion_count + 1 : 0;
-  // A plan that chooses few victims does better than shedding. But once there is a threshold, it is
-  // cheaper to shed a query than to start it and then to demote it.
-  if (!service->IsMostlyDemoted() && query.lead_threshold == kNoThreshold &&
+  const Duration remote_delay =
+      delays.empty()
+          ? Duration::zero()
+          : std::min(query.timeout, BoundCommonDelay(delays, &HostDelay::GetRemoteDelay));
+  // A plan that chooses few victims does better than shedding, unless the hosts are late too. And
+  // once there is a threshold, it is cheaper to shed a query than to start it and then to demote
+  // it.
+  if (!service->IsMostlyDemoted() &&
+      !AreHostsLate(service->controller, remote_delay, query.timeout) &&
+      query.lead_threshold == kNoThreshold &&
       query.FindHostThreshold(demoting_host) == kNoThreshold) {
     return;
   }
-  const bool is_own_victim =
-      query.service != kStoredService && demoting_host == services_.options.host;
-  const HostDelay delay{.host = demoting_host,
-                        .delay = query.timeout,
-                        .has_expired = true,
-                        .lead_time = is_own_victim ? query.timeout : Duration{}};
-  AddSamples(query, *service, service->HasOneDemotingHost() ? std::nullopt : std::optional(delay),
+  HostDelay delay{.host = demoting_host, .delay = query.timeout, .has_expired = true};
+  if (query.service != kStoredService && demoting_host == self)
+    delay.lead_time = query.timeout - remote_delay;
+  if (!delays.empty()) {
+    delay.transport_delay = query.timeout;
+    service->SetLateHosts(self, delay, delays);
+  }
+  // No single other host decides the lead's sample.
+  AddSamples(query, *service, is_same_host ? std::nullopt : std::optional(delay),
              std::span(&delay, 1));
 }
 
@@ -300,6 +378,7 @@ void LoadShedder::AddSamples(const Query& query, Service& service,
     sample.delay = lead_delay->delay;
     sample.has_expired = lead_delay->has_expired;
     sample.handler_time = lead_delay->handler_time;
+    sample.transport_delay = lead_delay->transport_delay;
     AddLeadSample(id, service, sample, lead_delay->lead_time, load);
   }
   AddHostSamples(query, service, sample, load, delays);
@@ -323,6 +402,7 @@ void LoadShedder::AddHostSamples(const Query& query, const Service& service, Del
     sample.delay = delay.GetRemoteDelay();
     sample.has_expired = delay.has_expired;
     sample.handler_time = delay.handler_time;
+    sample.transport_delay = delay.transport_delay;
     sample.threshold = query.FindHostThreshold(delay.host);
     controller.AddSample(services_.now, sample, load);
     table_.Publish(get_scope(delay), controller);

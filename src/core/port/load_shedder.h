@@ -9,7 +9,8 @@
 // most hosts of a query show, so it reacts if the lead or the whole service is late. Leads with few
 // queries also share one. A host that is later than that gets its own controller, which affects
 // only the queries that have no way around that host. That host starts it, or a lead that calls it
-// often. See journal/admission.md.
+// often. A controller whose queue is in the transport also applies to the user's stored coflows.
+// See journal/admission.md and journal/mixed-overload.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -62,6 +63,7 @@ struct HostDelay {
   bool has_expired = false;
   Duration handler_time{};
   Duration lead_time{};  // The part of `delay` that passed in the lead's socket or its caller.
+  std::optional<Duration> transport_delay;  // See DelaySample.
 };
 
 class LoadShedder {
@@ -90,8 +92,10 @@ class LoadShedder {
   // The same for a gather, whose lead's delay follows from `delays`.
   void RecordGatherDelays(const Query& query, std::span<const HostDelay> delays);
 
-  // Or this, if a plan demoted it and it missed.
-  void RecordDemotedMiss(const Query& query, HostId demoting_host);
+  // Or this, if a plan demoted it and it missed. `delays` are those that the demotion did not
+  // affect.
+  void RecordDemotedMiss(const Query& query, HostId demoting_host,
+                         std::span<const HostDelay> delays = {});
 
   // The host of a call calls this when the call is answered or expires.
   void RecordCall(const CallSample& call);
@@ -118,6 +122,8 @@ class LoadShedder {
 
     // Removes the `ended_queries` whose callbacks have run by `now`.
     void RemoveHandledQueries(Time now);
+    // `lead_delay` is the sample that the lead has derived from `delays`.
+    void SetLateHosts(HostId lead, const HostDelay& lead_delay, std::span<const HostDelay> delays);
     [[nodiscard]] bool IsMostlyDemoted() const {
       return demoted_share > kOverloadTuning.max_demoted_share;
     }
@@ -139,11 +145,14 @@ class LoadShedder {
     uint64_t same_host_demotion_count = 0;
     // The latest samples of two different hosts, newest first.
     std::array<std::optional<HostDelay>, 2> slowest_delays;
-    Time end_time;              // Of the last query that ended.
-    Time idle_time;             // When a query last found no planned one running.
-    bool is_following = false;  // The overload of other leads is this one's too.
+    Time end_time;   // Of the last query that ended.
+    Time idle_time;  // When a query last found no planned one running.
+    // Until then, the overload of other leads is known not to be this one's.
+    Time independence_expiry = Time::min();
+    std::vector<HostId> late_hosts;  // Some of those of the last gather that met a queue.
   };
 
+  [[nodiscard]] const Service* FindService(ServiceId id) const;
   [[nodiscard]] LeadLoad MeasureLoad(uint32_t uid, const Service& service) const;
   // The controller that all leads share, if it sheds and `service` lacks samples for its own.
   [[nodiscard]] const OverloadController* FindSharedController(ServiceId id,
@@ -153,6 +162,9 @@ class LoadShedder {
                                                             const Service& service) const;
   [[nodiscard]] std::vector<HostThreshold> ListHostThresholds(ServiceId id, Duration timeout,
                                                               const LeadLoad& load) const;
+  // Appends to `thresholds` those that the controller of `scope` sets for stored coflows.
+  void AppendStoredThresholds(const ThresholdScope& scope, const OverloadController& controller,
+                              std::vector<HostThreshold>& thresholds) const;
   // Returns null if `query`, which has ended, gives no sample.
   Service* EndQuery(const Query& query);
   void AddSamples(const Query& query, Service& service, const std::optional<HostDelay>& lead_delay,
@@ -162,6 +174,8 @@ class LoadShedder {
   void CheckStall(ServiceId id, Service& service, const Query& query);
   void AddLeadSample(ServiceId id, Service& service, const DelaySample& sample, Duration lead_time,
                      const LeadLoad& load);
+  void AddRemoteSample(ServiceId id, Service& service, const DelaySample& sample,
+                       const LeadLoad& load);
 
   const NodeServices& services_;
   const CpuMeter& cpu_;

@@ -8,11 +8,6 @@ namespace {
 constexpr double kShareScale = UINT8_MAX;
 constexpr double kCountScale = 16;
 
-double ComputeTarget(const LeadLoad& load) {
-  return std::lerp(kOverloadTuning.light_user_target_queueing, kOverloadTuning.target_queueing,
-                   load.user_share);
-}
-
 // A loop whose feedback is `lag` time units old needs a lower gain.
 double ReduceGain(double gain, double lag) {
   return gain / (1 + std::min(lag, kOverloadTuning.max_lag) / kOverloadTuning.half_gain_lag);
@@ -86,6 +81,19 @@ bool OverloadController::HasQueue() const {
   return ComputeQueueing(standing_delay_) > kOverloadTuning.target_queueing;
 }
 
+bool OverloadController::IsTransportQueue() const {
+  return transport_share_ > kOverloadTuning.min_transport_share;
+}
+
+// A concurrency limit keeps the whole target, because a busy lead is faster with larger batches.
+double OverloadController::ComputeTarget(const LeadLoad& load) const {
+  const OverloadTuning& tuning = kOverloadTuning;
+  const double target =
+      std::lerp(tuning.light_user_target_queueing, tuning.target_queueing, load.user_share);
+  if (!threshold_ || !IsTransportQueue()) return target;
+  return target * std::lerp(tuning.transport_target_factor, 1.0, ComputeCountShare(running_count_));
+}
+
 double OverloadController::ComputeThreshold(Time now, Duration timeout,
                                             const LeadLoad& load) const {
   // Queries with a short timeout expire without any queue, and show no more than that timeout. So
@@ -96,7 +104,12 @@ double OverloadController::ComputeThreshold(Time now, Duration timeout,
   }
   const double gain =
       ReduceGain(kOverloadTuning.proportional_gain, 1.0 * (now - update_time_) / GetTimeUnit());
-  const double penalty = gain * (ComputeQueueing(standing_delay_) - ComputeTarget(load)) +
+  const double queueing = ComputeQueueing(standing_delay_);
+  // The queries that this delay would make miss are shed first.
+  const double further_queueing =
+      std::max(ComputeQueueingShare(standing_delay_, baseline_, timeout) - queueing, 0.0);
+  const double penalty = gain * (queueing - ComputeTarget(load)) +
+                         kOverloadTuning.short_timeout_gain * further_queueing +
                          ComputeCountPenalty(load.running_count, running_count_);
   return *threshold_ - std::min(penalty, kOverloadTuning.max_depth);
 }
@@ -121,6 +134,11 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
   if (!sample.has_expired) UpdateBaseline(elapsed, sample);
   UpdateStandingDelay(interval, sample, load);
   peak_delay_ = threshold_ ? std::max(peak_delay_, standing_delay_) : standing_delay_;
+  if (sample.transport_delay && IsQueued(sample.delay)) {
+    const double share =
+        std::clamp(1.0 * *sample.transport_delay / (sample.delay - baseline_), 0.0, 1.0);
+    transport_share_ += (share - transport_share_) * tuning.max_sample_weight;
+  }
   const bool is_overloaded =
       sample.has_expired && ComputeQueueing(standing_delay_) >= tuning.start_queueing;
   expired_share_ += ((is_overloaded ? 1 : 0) - expired_share_) * ComputeWeight(elapsed, 1);
@@ -168,6 +186,8 @@ void OverloadController::UpdateStandingDelay(Duration interval, const DelaySampl
 // query that has passed the lowest threshold, so its delay is one that shedding cannot shorten.
 void OverloadController::UpdateBaseline(double elapsed, const DelaySample& sample) {
   const OverloadTuning& tuning = kOverloadTuning;
+  if (baseline_ == Duration::zero())
+    baseline_ = std::min(sample.delay, Scale(timeout_, tuning.max_late_baseline));
   const bool is_unqueued =
       sample.delay < baseline_ || sample.threshold < sample.rank_bound - tuning.max_depth;
   const double window = is_unqueued  ? tuning.baseline_fall_window
@@ -208,8 +228,8 @@ void OverloadController::MoveThreshold(double elapsed, const DelaySample& sample
   }
   threshold_ = std::max(threshold + gain * error * elapsed,
                         std::min(threshold, sample.rank_bound - tuning.max_depth));
-  if (*threshold_ >
-      load.max_rank_bound + tuning.max_headroom + tuning.running_count_gain * count_share / 2) {
+  const double headroom = IsTransportQueue() ? tuning.max_transport_headroom : tuning.max_headroom;
+  if (*threshold_ > load.max_rank_bound + headroom + tuning.running_count_gain * count_share / 2) {
     threshold_.reset();
   }
 }
@@ -226,7 +246,8 @@ ControllerState OverloadController::GetState() const {
       .expired_share = static_cast<uint8_t>(encode_share(expired_share_, kShareScale)),
       .peak_delay_ms =
           static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(peak_delay_).count()),
-      .running_count = static_cast<uint32_t>(std::lround(running_count_ * kCountScale))};
+      .running_count = static_cast<uint32_t>(std::lround(running_count_ * kCountScale)),
+      .transport_share = static_cast<uint8_t>(encode_share(transport_share_, kShareScale))};
   if (threshold_) state.threshold = static_cast<int32_t>(std::lround(*threshold_ * kRankScale));
   return state;
 }
@@ -242,6 +263,7 @@ void OverloadController::SetState(const ControllerState& state, Time update_time
       Scale(timeout_, std::min(1.0 * state.baseline / UINT16_MAX, kOverloadTuning.max_baseline));
   expired_share_ = state.expired_share / kShareScale;
   running_count_ = state.running_count / kCountScale;
+  transport_share_ = state.transport_share / kShareScale;
 }
 
 }  // namespace coflow

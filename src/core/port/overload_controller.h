@@ -33,6 +33,9 @@ struct DelaySample {
   double threshold = kNoThreshold;  // The one that the query passed.
   Duration handler_time{};          // A part of `delay` in which the query waited in no queue.
   Duration total_time{};  // From its start to its end, including the waits that plans chose.
+  // The part of `delay` that passed in sockets, event loops and the network, if that is known. All
+  // services and stored coflows pass those queues.
+  std::optional<Duration> transport_delay;
 };
 
 // The highest recent SheddingRank::upper_bound, as a plain logarithm.
@@ -74,6 +77,8 @@ class OverloadController {
   [[nodiscard]] bool IsQueued(Duration delay) const;
   // The standing delay exceeds the target.
   [[nodiscard]] bool HasQueue() const;
+  // Its queue is not in the service or its caller; see DelaySample::transport_delay.
+  [[nodiscard]] bool IsTransportQueue() const;
   [[nodiscard]] bool IsShedding(Time now) const { return threshold_ && !IsStale(now); }
   // It sheds, or a few more slow samples would make it shed.
   [[nodiscard]] bool IsActive(Time now) const;
@@ -95,6 +100,7 @@ class OverloadController {
 
  private:
   [[nodiscard]] bool IsStale(Time now) const { return now > GetExpiry(); }
+  [[nodiscard]] double ComputeTarget(const LeadLoad& load) const;
   [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
   void Initialize(Time now, const DelaySample& sample);
   void UpdateStandingDelay(Duration interval, const DelaySample& sample, const LeadLoad& load);
@@ -110,6 +116,7 @@ class OverloadController {
   Duration peak_delay_{};  // The highest standing delay since the shedding started.
   Duration baseline_{};
   double expired_share_ = 0;
+  double transport_share_ = 0;  // Of the queueing; a moving average.
 };
 
 }  // namespace coflow

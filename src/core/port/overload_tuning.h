@@ -24,6 +24,8 @@ struct OverloadTuning {
   // The first query to end is the fastest of many, or it may already have waited in a queue.
   double initial_baseline_factor = 3;
   double max_initial_baseline = 0.3;
+  // The same limit for a controller that has started on expiries alone.
+  double max_late_baseline = 0.2;
   double max_baseline = 0.9;
   // The baseline's moving average spans these times. It rises most slowly while it may contain the
   // queue that the controller keeps.
@@ -50,6 +52,8 @@ struct OverloadTuning {
   // The queueing that the user with the largest share is held to, and one with no share.
   double target_queueing = 0.15;
   double light_user_target_queueing = 0.6;
+  // A sample has one round trip, but a gather with large replies passes the transport twice.
+  double transport_target_factor = 0.5;
   // The threshold falls by this much for each factor of e in the count of running queries.
   double running_count_gain = 4;
   // These two gains of the queueing halve at this lag of the feedback, up to the maximum.
@@ -57,18 +61,28 @@ struct OverloadTuning {
   double integral_gain = 0.65;
   double half_gain_lag = 0.5;
   double max_lag = 2;
+  // The gain of the further queueing that the same delay is for a query with a short timeout.
+  double short_timeout_gain = 8;
   // The integral term's error is the logarithm of the target over the queueing, up to this value.
   double max_error = 1.6;
   // Each term lowers the threshold by at most this, which admits 1% of the queries. The threshold
   // ends this far above their ranks.
   double max_depth = 4.6;
   double max_headroom = 1;
+  // A queue with this share in the transport also binds the user's stored coflows. Those have
+  // higher ranks, so its threshold needs more headroom.
+  double min_transport_share = 0.25;
+  double max_transport_headroom = 4;
+  // A stored flow takes as much CPU time as this many calls.
+  double stored_flow_cost = 3;
   // A threshold without a sample ends after the longer of these, so no message has to end it.
   double lifetime = 3;
   Duration min_lifetime = 600ms;
 
   // A lead whose last sample is older than this uses the controller that all leads share.
   double max_own_sample_age = 0.5;
+  // A fast query shows for this long that its lead's queries avoid that controller's queue.
+  Duration fast_sample_lifetime = 2s;
   // The highest recent rank falls by 1 in this time.
   Duration rank_decay_time = 3s;
 };

@@ -45,6 +45,7 @@ class Ports {
 
   LoadShedder& GetShedder() { return shedder_; }
 
+  [[nodiscard]] Duration GetBaseRtt() const { return meters_.fabric.GetBaseRtt(); }
   QueryMonitor& GetQueryMonitor() { return meters_.queries; }
   IngressPort& GetIngress() { return ingress_; }
   EgressPort& GetEgress() { return egress_; }

@@ -45,6 +45,14 @@ class ThresholdTable {
       visit(entry->first.host, entry->second.controller);
     }
   }
+  // Calls `visit` with each scope and controller of `uid`.
+  template <typename Visitor>
+  void VisitUser(uint32_t uid, Visitor visit) const {
+    for (auto entry = entries_.lower_bound({uid, 0, HostRole::kLead, 0});
+         entry != entries_.end() && entry->first.uid == uid; ++entry) {
+      visit(entry->first, entry->second.controller);
+    }
+  }
   UserShares& GetShares() { return shares_; }
   [[nodiscard]] const UserShares& GetShares() const { return shares_; }
 

@@ -78,6 +78,7 @@ class StoredCoflows {
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request);
   void HandleDisconnect(ClientId client);
+  void SubscribeToLimits(ClientId client, uint32_t uid) { shedder_.Subscribe(client, uid); }
   void HandleIncarnation(HostId peer, bool has_restarted);
   void HandleMembership();
 

@@ -41,7 +41,7 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
   const CoflowSpec* spec = FindSpec(request);
   Result<> result = spec != nullptr ? Authorize(*spec, uid) : Result<>();
   if (result && spec != nullptr) {
-    if (std::holds_alternative<OpenRequest>(request)) shedder_.Subscribe(handle.client, *spec);
+    if (std::holds_alternative<OpenRequest>(request)) shedder_.RecordOpen(handle.client, *spec);
     if (spec->is_shed) return environment.SendReply(handle, shedder_.AnswerRequest(request));
   }
   using enum Watchers::Kind;

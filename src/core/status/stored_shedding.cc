@@ -1,5 +1,7 @@
 #include "core/status/stored_shedding.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "core/replication/log_writer.h"
@@ -12,7 +14,7 @@ namespace {
 constexpr Duration kLimitsInterval = 50ms;
 // So that no message has to end the limits of a node that has become idle.
 constexpr Duration kLimitsLifetime = 300ms;
-constexpr Duration kSubscriptionTime = 10s;
+constexpr Duration kSubscriptionTime = 60s;
 
 // The lead, and then the hosts of the first slice of `list` if any host has a threshold.
 std::vector<HostId> ListCheckedHosts(const LoadShedder& shedder, const CoflowSpec& spec,
@@ -31,10 +33,16 @@ std::vector<HostId> ListCheckedHosts(const LoadShedder& shedder, const CoflowSpe
 
 }  // namespace
 
-void StoredShedder::Subscribe(ClientId client, const CoflowSpec& spec) {
+void StoredShedder::Subscribe(ClientId client, uint32_t uid) {
+  Subscriber& subscriber = subscribers_[{client, uid}];
+  subscriber.query_time = services_.now;
+  due_time_ = std::min(due_time_, subscriber.due_time);
+}
+
+void StoredShedder::RecordOpen(ClientId client, const CoflowSpec& spec) {
   if (!CanShed(spec) || spec.lead != services_.options.host) return;
   Subscriber& subscriber = subscribers_[{client, spec.owner_uid}];
-  due_time_ = subscriber.due_time = subscriber.open_time = services_.now;
+  due_time_ = subscriber.due_time = subscriber.query_time = services_.now;
 }
 
 void StoredShedder::HandleDisconnect(ClientId client) {
@@ -47,15 +55,19 @@ void StoredShedder::SendLimits() {
   if (now < due_time_) return;
   due_time_ = kNever;
   absl::erase_if(subscribers_, [&](const auto& entry) {
-    return now > entry.second.open_time + kSubscriptionTime;
+    return now > entry.second.query_time + kSubscriptionTime;
   });
+  absl::flat_hash_map<uint32_t, std::vector<HostThreshold>> thresholds_by_uid;
   for (auto& [id, subscriber] : subscribers_) {
     if (now >= subscriber.due_time) {
       const auto [client, uid] = id;
-      AdmissionLimits limits{uid, now + kLimitsLifetime, shedder_.ListStoredThresholds(uid)};
+      const auto [thresholds, is_new] = thresholds_by_uid.try_emplace(uid);
+      if (is_new) thresholds->second = shedder_.ListStoredThresholds(uid);
+      AdmissionLimits limits{uid, now + kLimitsLifetime, thresholds->second};
       const bool has_limits = now < subscriber.expiry;
       subscriber.expiry = limits.thresholds.empty() ? Time::min() : limits.expiry;
-      subscriber.due_time = now + kLimitsInterval;
+      // Subscribers that are due together share one list.
+      subscriber.due_time = now + kLimitsInterval - now.time_since_epoch() % kLimitsInterval;
       if (has_limits || !limits.thresholds.empty()) {
         services_.environment.SendReply({client, kAdmissionNoticeId}, std::move(limits));
       }

@@ -10,15 +10,17 @@
 
 namespace coflow {
 
-// Sends AdmissionLimits to the clients that open stored queries, and answers the requests for shed
+// Sends AdmissionLimits to the clients that start queries, and answers the requests for shed
 // coflows, of which a node keeps no state.
 class StoredShedder {
  public:
   StoredShedder(NodeServices& services, LoadShedder& shedder)
       : services_(services), shedder_(shedder) {}
 
+  // Call for every gather, so that the client's first stored coflow can be shed too.
+  void Subscribe(ClientId client, uint32_t uid);
   // Call for every Open.
-  void Subscribe(ClientId client, const CoflowSpec& spec);
+  void RecordOpen(ClientId client, const CoflowSpec& spec);
   void HandleDisconnect(ClientId client);
   // Requires that the spec of `request` has `is_shed`.
   NodeReply AnswerRequest(const ClientRequest& request);
@@ -26,9 +28,9 @@ class StoredShedder {
 
  private:
   struct Subscriber {
-    Time open_time;
-    Time due_time;              // Of the next limits.
-    Time expiry = Time::min();  // Of the last limits that had a threshold.
+    Time query_time;
+    Time due_time = Time::min();  // Of the next limits.
+    Time expiry = Time::min();    // Of the last limits that had a threshold.
   };
 
   NodeReply AnswerOpen(const OpenRequest& request);
