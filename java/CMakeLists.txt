@@ -5,7 +5,7 @@ endif()
 find_package(Java 17 REQUIRED COMPONENTS Development)
 file(REAL_PATH ${Java_JAVAC_EXECUTABLE} javac_path)
 cmake_path(SET JAVA_HOME NORMALIZE ${javac_path}/../..)
-find_package(JNI REQUIRED COMPONENTS JVM)
+find_package(JNI REQUIRED COMPONENTS JVM GLOBAL)
 
 # A jar in build/java of the sources in and below the current directory. The other arguments are
 # those of add_jar.

@@ -31,7 +31,7 @@ JNIEnv* GetThreadEnvironment();
 inline void ThrowIfPending(JNIEnv* env) {
   if (env->ExceptionCheck()) throw PendingException();
 }
-// These three throw a CoflowException.
+// These three leave a CoflowException pending, and throw a PendingException.
 [[noreturn]] void ThrowError(JNIEnv* env, coflow_error code, std::string_view message);
 void ThrowIfFailed(JNIEnv* env, coflow_error code);
 [[noreturn]] void ThrowOutOfMemory(JNIEnv* env);

@@ -9,6 +9,9 @@
 namespace coflow::jni {
 namespace {
 
+// coflow_reply copies a reply again, but into one allocation, whereas a coflow_buffer has three.
+constexpr jint kMaxStackReplySize = 8 << 10;
+
 // Reads the first fields of ServeOptions.encode or ServiceUpdate.encode.
 coflow_served_shards ReadServedShards(RecordReader& record) {
   const auto shard_ids = record.ReadBlock<uint64_t>();
@@ -77,6 +80,14 @@ void AnswerRequest(JNIEnv* env, jlong address, Preparation prepare) {
 // `fill` writes the `size` bytes of the reply.
 template <typename Fill>
 void ReplyWithCopy(JNIEnv* env, jlong request, jint size, Fill fill) {
+  if (size <= kMaxStackReplySize) {
+    jbyte copy[kMaxStackReplySize];
+    return AnswerRequest(env, request, [&] {
+      fill(copy);
+      ThrowIfPending(env);
+      return [&](coflow_request* answered) { return coflow_reply(answered, copy, size); };
+    });
+  }
   AnswerRequest(env, request, [&] {
     auto copy = std::make_unique_for_overwrite<jbyte[]>(size);
     fill(copy.get());

@@ -12,6 +12,9 @@ list(APPEND jars ${COFLOW_LUCENE_JARS})
 coflow_add_jar(java_tests_jar tests INCLUDE_JARS coflow_jar lucene_example_jar ${jars})
 
 set(directory ${PROJECT_BINARY_DIR}/java)
+add_library(resource_usage MODULE resource_usage.c)
+set_target_properties(resource_usage PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${directory})
+target_link_libraries(resource_usage PRIVATE JNI::JNI)
 string(JOIN : class_path ${directory}/coflow.jar ${directory}/lucene-example.jar
   ${directory}/tests.jar ${jars})
 set(java ${Java_JAVA_EXECUTABLE} -Xcheck:jni -XX:+UseG1GC -Xmx256m -cp ${class_path}

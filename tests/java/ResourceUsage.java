@@ -9,8 +9,16 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 
 /** What a leak in the library would increase. */
-record ResourceUsage(long heapKib, long residentKib, long globalReferenceCount, long threadCount,
+record ResourceUsage(long heapKib, long nativeHeapKib, long globalReferenceCount, long threadCount,
     long descriptorCount) {
+  private static final class NativeHeap {
+    static {
+      System.loadLibrary("resource_usage");
+    }
+
+    static native long getAllocatedBytes();
+  }
+
   static ResourceUsage measure() throws IOException, JMException, InterruptedException {
     // A cleaner releases a shared payload, and the next collection then frees its buffer.
     for (int count = 0; count < 3; count++) {
@@ -18,17 +26,13 @@ record ResourceUsage(long heapKib, long residentKib, long globalReferenceCount, 
       Thread.sleep(100);
     }
     long heapKib = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 10;
-    runDiagnosticCommand("systemTrimNativeHeap");
     String status = Files.readString(Path.of("/proc/self/status"));
-    return new ResourceUsage(heapKib, findNumber("VmRSS:", status),
-        findNumber("JNI global refs:", runDiagnosticCommand("threadPrint", (Object) new String[0])),
-        findNumber("Threads:", status), new File("/proc/self/fd").list().length);
-  }
-
-  private static String runDiagnosticCommand(String name, Object... arguments) throws JMException {
-    String[] signature = arguments.length == 0 ? null : new String[] {String[].class.getName()};
-    return (String) ManagementFactory.getPlatformMBeanServer().invoke(
-        new ObjectName("com.sun.management:type=DiagnosticCommand"), name, arguments, signature);
+    String threadDump = (String) ManagementFactory.getPlatformMBeanServer().invoke(
+        new ObjectName("com.sun.management:type=DiagnosticCommand"), "threadPrint",
+        new Object[] {new String[0]}, new String[] {String[].class.getName()});
+    return new ResourceUsage(heapKib, NativeHeap.getAllocatedBytes() >> 10,
+        findNumber("JNI global refs:", threadDump), findNumber("Threads:", status),
+        new File("/proc/self/fd").list().length);
   }
 
   private static long findNumber(String label, String text) {

@@ -236,8 +236,9 @@ public final class Soak {
   /** The limits leave room for the JVM's own threads, compiled code and caches. */
   private static void verifyNoLeak(ResourceUsage first, ResourceUsage last) {
     verify(last.heapKib() < first.heapKib() + (4 << 10)
-            && last.residentKib() < first.residentKib() + (64 << 10)
-            && last.globalReferenceCount() < 50 && last.threadCount() <= first.threadCount()
+            && last.nativeHeapKib() < first.nativeHeapKib() + (16 << 10)
+            && last.globalReferenceCount() <= first.globalReferenceCount()
+            && last.threadCount() <= first.threadCount()
             && last.descriptorCount() <= first.descriptorCount(),
         "a leak from " + first + " to " + last);
   }

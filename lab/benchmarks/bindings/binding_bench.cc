@@ -1,6 +1,7 @@
 // The C++ baseline of compare_bindings.py, whose README describes the arguments and the output.
 #include <coflow/client.h>
 
+#include <cstdlib>
 #include <fstream>
 #include <iostream>
 #include <numeric>
@@ -31,9 +32,11 @@ std::vector<uint64_t> ListShardIds(uint64_t first_id, size_t count) {
 
 void ServeShards(coflow::Client& client, const coflow::Buffer& reply,
                  std::vector<uint64_t> shard_ids) {
-  GetValueOrThrow(client.Serve(kService,
-                               [reply](const coflow::Request& request) { request.Reply(reply); },
-                               {.shard_ids = std::move(shard_ids)}));
+  const bool is_copied = std::getenv("BENCH_COPIES") != nullptr;
+  const auto handler = [=](const coflow::Request& request) {
+    is_copied ? request.Reply(reply.GetBytes()) : request.Reply(reply);
+  };
+  GetValueOrThrow(client.Serve(kService, handler, {.shard_ids = std::move(shard_ids)}));
   std::cout << "ready" << std::endl;
   for (std::string line; std::getline(std::cin, line);) continue;
 }

@@ -25,9 +25,20 @@ def build_java_command(build_directory: pathlib.Path, *options: str) -> list[obj
 # The collector then runs only when the heap has reached the limit.
 GO_TUNING = ["env", "GOGC=off", "GOMEMLIMIT=512MiB"]
 
+# By default glibc returns large replies to the kernel, and faults their pages in again.
+MALLOC_TUNING = "GLIBC_TUNABLES=" + ":".join(
+    [
+        "glibc.malloc.mmap_threshold=0x2000000",
+        "glibc.malloc.trim_threshold=0x40000000",
+        "glibc.malloc.top_pad=0x4000000",
+    ]
+)
+
 # The command of each language, for a build directory. The ratios refer to the first that runs.
 LANGUAGES: dict[str, Callable[[pathlib.Path], list[object]]] = {
     "c++": lambda build_directory: [build_directory / "bin/binding_bench"],
+    "c++-tuned": lambda directory: ["env", MALLOC_TUNING, directory / "bin/binding_bench"],
+    "c++-copies": lambda directory: ["env", "BENCH_COPIES=1", directory / "bin/binding_bench"],
     "java": build_java_command,
     "java-arrays": lambda directory: build_java_command(directory, "-Dbench.arrays=true"),
     "go": lambda directory: [directory / "bin/go_binding_bench"],
