@@ -44,6 +44,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [Gathers on separate machines](gathers-on-machines.md)
 - [Slow hosts on 250 machines](slow-hosts-on-machines.md)
 - [The search workload through daemons on 250 machines](search-on-machines.md)
+- [Where the time of a gather goes on 2,000 hosts](where-the-time-goes.md)
 
 ## Scheduling and overload
 

@@ -1,12 +1,84 @@
 # Where the time of a gather goes on 2,000 hosts
 
-## The question
-
-With three replicas, coflow misses as many gathers as bare UDP on 250 quiet machines, and the target is half. The earlier runs recorded only each gather's outcome, so they cannot say
-whether the misses wait for a request, a shard, a reply or their own lead. One machine cannot answer that either: it has no network, no hypervisor that delays single machines, and a fifth of the hosts.
+**The question.** With three replicas, coflow missed as many gathers as bare UDP on 250 quiet machines, and the target is half. Earlier runs recorded only each gather's outcome.
+One machine cannot say more: it has no network, no hypervisor that delays single machines, and a fifth of the hosts.
 In which phase is the time spent, what do the machines do meanwhile, and why are the last replies last?
 
-## The second question
+## The table
 
-In the simulator, earlier hedges and requests without relays each remove a third of the misses. But its datagrams cost a lead 8 µs, and a real machine's tunnel takes several times as much.
-Which of them gains on machines? The noise changes by the minute, so the eight hosts of each machine run eight variants at once.
+Commit 9944feb0 on 250 VMs of 4 vCPUs, with 8 hosts each, 3,000 gathers a second and three replicas. Each column is one run of 18,000 gathers, with [the probes' timelines](../lab/benchmarks/fleet/README.md#where-the-time-goes).
+The cluster was noisy, and noisier during the run of bare UDP. Times are in milliseconds, of the gathers with timeouts from 150 ms. Coflow ends a gather at its deadline, so its slowest 1% can be "missed".
+
+| | Embedded | Through `coflowd` | Bare UDP with hedging |
+|---|---|---|---|
+| On time, % of all gathers | 91.2 | 82.4 | 71.6 |
+| **Typical gather** | **35** | **49** | **83** |
+| **The limit** (see below) | **8.4** | **8.4** | **8.4** |
+| Handlers have run on half, 90% and all of the shards; typical gather | 4.8, 12, 29 | 6.1, 15, 38 | 6.4, 35, 71 |
+| Replies have arrived from half, 90% and all; typical gather | 11, 19, 35 | 15, 23, 49 | 12, 42, 83 |
+| The same for the slowest 1% | 155, 204, missed | missed; 3.8% were shed | 202, 301, 563 |
+| **Of the median machine's 4 vCPUs:** computing in the job and the node | 0.44 | 0.72 | 0.20 |
+| Sending and receiving in the VM's tunnel | 0.89 | 0.91 | 0.92 |
+| Waiting for the disk | 0 | 0.02 | 0 |
+| Waiting for the hypervisor | 0.45 | 0.52 | 0.64 |
+| Idle, waiting for datagrams | 2.19 | 1.79 | 2.26 |
+| Threads that wait for a vCPU on average: the job's and the node's; the tunnel's | 0.4; 2.8 | 1.2; 3.2 | 0.3; 2.5 |
+| **Slow machines,** which lose over one vCPU, % | 27 | 32 | 32 |
+| Last replies that come from those, % | 49 | 64 | 75 |
+| Last replies of twice the mean size, % | 7 | 6 | 5 |
+| Last replies whose handler ran only after 90% had arrived, % | 85 | 83 | 93 |
+| Misses that a slow machine leads, % | 63 | 54 | 48 |
+
+About 100 gathers overlap at any time, so the machines' time is that of the whole run, and not of one gather's first 90%. The kernel samples it, so a column adds up to only about 4.
+
+**The limit** is one round trip, plus the time in which the lead's machine can receive 250 replies. The least round trip was 2.4 ms. The tunnel's busiest process took 0.37 vCPUs for 15,700 packets a second, which is 24 µs each, and 6 ms for a gather.
+The bytes would take 0.4 ms at 10 Gbit/s, so without a tunnel the limit would be under 3 ms.
+
+**So a typical gather takes four times the limit, and half of that is the tail.** The median shard answers within 1.4 times the limit. The machines mostly wait. The last replies are hedges and retries, and not large ones.
+
+**Why the last were last.** On this cluster, half of them came from slower machines. On a quieter one, where 6% of the machines were slow, the phases were still 12, 20 and 34 ms, and only 6% of the last replies came from those.
+There I counted the gathers that the last reply's machine had itself started in the 90 ms before. Beyond chance, that was 0.8 gathers for each last reply: 0.2 small ones, 0.3 medium and 0.3 of over 2 MB.
+So the tail waits for others. While one host receives its replies, the requests to the other seven queue behind them in the machine's tunnel, which has no priorities.
+
+## Repeating the slow shards' work earlier
+
+I calibrated the simulator to that table (`uniform` on 504 hosts, `--rtt 2ms`, `jitter_us=1500`, `datagram_cpu_us=8`, `max_wake_up_delay_us=9000`). It promised that earlier hedges and requests without relays would together remove over half of the misses.
+But it has no queue that eight hosts share. Which of them gains on machines? The noise changes by the minute, so the eight hosts of each machine ran eight variants at once. Each row has 25,000 gathers on the quieter cluster, and an error of 0.16 points.
+
+| Variant | Simulator, % on time | Machines | Typical gather, ms |
+|---|---|---|---|
+| Before: hedges at 1.25 times the 90th percentile, for at most 4% of the requests | 97.5 | 93.2 | 35.1 |
+| **At the 90th percentile, for at most 8%** | 97.9 | **93.6** | 33.0 |
+| That, at the 80th percentile | 98.3 | 93.4 | 32.2 |
+| That, without the further wait for a late relay's group | 98.2 | 93.4 | 32.0 |
+| That, without relays if the timeout is short | 98.5 to 98.7 | 92.4 | 33.2 |
+| That, without any relays | | 91.8 | 34.8 |
+| The third to fifth rows together, and hedges for half of the shards near the deadline | 98.9 | 90.5 | 35.5 |
+| Only near the deadline: earlier hedges for half of the shards, and no relays | | 90.1 | 37.4 |
+
+**My guess and the simulator were both wrong.** Each direct request and each hedge is one or more packets in the lead's tunnel, which is the limit. Without relays the median reply came 7 ms later.
+
+On a third, noisy cluster, with 27,000 gathers each: 90.2% before, 90.0% with the earlier hedge alone, and 90.5% with the larger budget too. Without the early hedges near the deadline it was 89.1%, so those stay.
+The second row is kept. It gains about 0.4 points and 2 to 3 ms, and deletes a constant.
+
+## Keeping the queue short
+
+Would paced requests keep the lead's tunnel free for the other hosts, and gain more than they cost? All hosts must do that together, so the variants ran in turn on the third cluster, twice.
+
+| Variant | On time, % | 90% have arrived; all, ms |
+|---|---|---|
+| All requests at once | 85.8, 89.5 | 26, 22; 51, 43 |
+| 25 µs for each reply, and 2.5 Gbit/s | 86.5, 89.6 | 27, 24; 51, 43 |
+| 50 µs and 1.5 Gbit/s | 86.6, 87.0 | 31, 30; 53, 52 |
+| 35 µs, 2 Gbit/s, and first grants of one datagram | 82.4, 88.5 | 31, 27; 59, 47 |
+| No pacing, but `link_mbps = 2000` and a port buffer of 256 KiB | 90.2, 92.3 | 23, 20; 40, 36 |
+| No pacing; a host counts as an outlier once 2% of its calls lose to a hedge, instead of 5% | 90.9, 91.0 | 21, 21; 39, 37 |
+
+Pacing shortens the tail by no more than it adds at the start. The last two rows may gain a point or two, but the cluster was getting quieter, and the first row alone moved by 4 points. Neither was kept.
+[The patch](../lab/experiments/hedge-and-pacing-variants.patch) has all variants.
+
+## What stands in the way
+
+- **The lead's packets.** Any remedy for the tail adds packets where they are slowest. Only relays that merge their groups' small replies would remove some. That makes a slow relay delay its group twice, and gains little on a network card without a tunnel, so it was not built.
+- **Slow leads.** They have half of the misses on a noisy cluster, and no replica helps them. A load balancer should send the queries to other aggregators.
+- **CPU time is the smaller part.** On healthy machines coflow's median reply comes 2 ms after bare UDP's. A profile of one machine is flat: no function of the library has over 3% of the node's time, and the kernel has over half.
