@@ -59,7 +59,8 @@ But it has no queue that eight hosts share. Which of them gains on machines? The
 **My guess and the simulator were both wrong.** Each direct request and each hedge is one or more packets in the lead's tunnel, which is the limit. Without relays the median reply came 7 ms later.
 
 On a third, noisy cluster, with 27,000 gathers each: 90.2% before, 90.0% with the earlier hedge alone, and 90.5% with the larger budget too. Without the early hedges near the deadline it was 89.1%, so those stay.
-The second row is kept. It gains about 0.4 points and 2 to 3 ms, and deletes a constant.
+The second row is kept. It gains about 0.4 points and 2 to 3 ms, and deletes a constant. Its runs also started with a full budget, which two tests rejected, so a new lead still starts with a quarter.
+On three seeds each of the simulator's four `compute` cases with three replicas, the change stayed within 0.4 points.
 
 ## Keeping the queue short
 

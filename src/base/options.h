@@ -107,7 +107,7 @@ struct GatherParameters {
   // A gather uses relays if its requests would otherwise take at least this many datagrams.
   uint32_t min_relayed_datagram_count = 48;
   // A lead hedges at most this share of its requests, and saves up at most this many hedges.
-  double hedge_share = 0.04;
+  double hedge_share = 0.08;
   uint32_t hedge_burst_count = 256;
 };
 

@@ -88,10 +88,9 @@ struct GatherTuning {
     int retry_deviation_count = 6;
     int hedge_deviation_count = 4;
     Duration min_response_timeout = 500us;
-    // In a wide gather it is hedged at the latest at this multiple of the median delay, and at that
-    // multiple of the 90th percentile.
+    // In a wide gather it is hedged at the latest at this multiple of the median delay, and at the
+    // 90th percentile.
     double median_hedge_factor = 3;
-    double tail_hedge_factor = 1.25;
     // Retries also renew grants, so they are more frequent than those expire.
     Duration max_retry_interval = 50ms;
     // Each check visits every unfinished shard, so checks are at least this far apart.
@@ -110,7 +109,7 @@ struct GatherTuning {
     // The HedgeBudget fills at its full rate while this share of the recent hedges win, and at this
     // share of that rate if none does.
     double full_budget_win_share = 0.25;
-    double min_budget_share = 0.1;
+    double min_budget_share = 0.05;
   } recovery;
 
   // OutlierTable and its sources; journal/outlier-table.md.

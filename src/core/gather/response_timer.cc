@@ -125,8 +125,7 @@ bool ResponseTimer::UpdateStragglerDelay(const Shard& shard) {
   const bool is_median = announcement_count_ == (shard_count + 1) / 2;
   if (!is_median && announcement_count_ != shard_count - shard_count / 10) return false;
   const Duration delay =
-      std::max(Scale(max_arrival_delay_,
-                     is_median ? kRecovery.median_hedge_factor : kRecovery.tail_hedge_factor),
+      std::max(Scale(max_arrival_delay_, is_median ? kRecovery.median_hedge_factor : 1),
                kGatherTuning.health.min_outlier_delay);
   if (delay >= std::min(straggler_delay_, delays_.GetUsualDelay())) return false;
   straggler_delay_ = delay;
