@@ -26,5 +26,11 @@ set_target_properties(coflow_jni PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_B
 target_link_libraries(coflow_jni PRIVATE coflow::coflow coflow_jni_headers JNI::JNI)
 add_custom_target(coflow_java DEPENDS coflow_jar coflow_jni)
 
-install(FILES ${PROJECT_BINARY_DIR}/java/coflow.jar DESTINATION ${CMAKE_INSTALL_DATADIR}/java)
+# Debian's policy asks for a jar with the version in its name, and a link without it.
+set(installed_name coflow-${PROJECT_VERSION}.jar)
+file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/link)
+file(CREATE_LINK ${installed_name} ${CMAKE_CURRENT_BINARY_DIR}/link/coflow.jar SYMBOLIC)
+install(FILES ${PROJECT_BINARY_DIR}/java/coflow.jar RENAME ${installed_name}
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/java)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/link/coflow.jar DESTINATION ${CMAKE_INSTALL_DATADIR}/java)
 install(TARGETS coflow_jni DESTINATION ${CMAKE_INSTALL_LIBDIR}/jni)
