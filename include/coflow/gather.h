@@ -7,6 +7,7 @@
 // The caller gets at most one result for each shard. Nothing is written to disk.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -211,11 +212,13 @@ struct ReplyTiming {
 
 // The result of one shard: its verified reply, or the error of the last replica that was tried.
 struct Reply {
+  [[nodiscard]] ReplyTiming GetTiming() const;
+
   uint32_t shard_index = 0;
   HostId host = kUnknownHost;  // The replica that answered.
   Buffer payload;              // Empty if there is an error.
   std::optional<Error> error;
-  ReplyTiming timing;
+  std::array<uint64_t, 4> packed_timing{};  // Opaque. Only a job that calls GetTiming pays for it.
 };
 
 using ReplyCallback = std::function<void(Reply)>;

@@ -194,7 +194,7 @@ py::object ConvertShardReply(const ShardReply& shard_reply) {
                 .bytes = reply.payload, .owner = std::make_shared<Buffer>(reply.payload)}));
   return py::make_tuple(py::make_tuple(reply.shard_index, reply.host, payload,
                                        reply.error ? CreateException(*reply.error) : py::none()),
-                        PackTiming(reply.timing));
+                        PackTiming(reply.GetTiming()));
 }
 
 py::object ConvertGatherUpdate(const GatherUpdate& update) {

@@ -70,7 +70,8 @@ struct OwnedGatherResult : coflow_gather_result {
   GatherUpdate source;
   std::vector<Reply> replies;
   std::vector<coflow_shard_result> reply_views;
-  std::vector<coflow_reply_timing> timing_views;
+  mutable std::once_flag has_timing_views;
+  mutable std::vector<coflow_reply_timing> timing_views;
 };
 
 // Releases the C form of a request, and returns the C++ form, which still holds the payload.
@@ -228,11 +229,7 @@ Result<> RunGather(Client& client, const GatherOptions& options, coflow_gather_r
       .map([&](GatherUpdate update) {
         owned->source = std::move(update);
         owned->reply_views.reserve(owned->replies.size());
-        owned->timing_views.reserve(owned->replies.size());
-        for (const Reply& reply : owned->replies) {
-          owned->reply_views.push_back(ViewReply(reply));
-          owned->timing_views.push_back(ViewTiming(reply.timing));
-        }
+        for (const Reply& reply : owned->replies) owned->reply_views.push_back(ViewReply(reply));
         owned->update = ViewGatherUpdate(owned->source);
         owned->shard_results = owned->reply_views.data();
         owned->shard_result_count = owned->reply_views.size();
@@ -498,7 +495,13 @@ coflow_error coflow_get_result_version(const coflow_gather_result* result, const
 coflow_error coflow_get_reply_timings(const coflow_gather_result* result,
                                       const coflow_reply_timing** timings) {
   return RunCall({{"result", result}, {"timings", timings}}, [&] {
-    *timings = static_cast<const coflow::OwnedGatherResult*>(result)->timing_views.data();
+    const auto& owned = *static_cast<const coflow::OwnedGatherResult*>(result);
+    std::call_once(owned.has_timing_views, [&] {
+      owned.timing_views.reserve(owned.replies.size());
+      for (const coflow::Reply& reply : owned.replies)
+        owned.timing_views.push_back(coflow::ViewTiming(reply.GetTiming()));
+    });
+    *timings = owned.timing_views.data();
     return Result<>();
   });
 }
@@ -566,7 +569,8 @@ coflow_error coflow_retain_payload(const coflow_shard_result* result, coflow_buf
 coflow_error coflow_get_reply_timing(const coflow_shard_result* result,
                                      coflow_reply_timing* timing) {
   return RunCall({{"result", result}, {"timing", timing}}, [&] {
-    *timing = coflow::ViewTiming(static_cast<const coflow::StreamedResult*>(result)->source.timing);
+    *timing =
+        coflow::ViewTiming(static_cast<const coflow::StreamedResult*>(result)->source.GetTiming());
     return Result<>();
   });
 }

@@ -205,7 +205,7 @@ class GatherCommand final : public Command {
     const std::string_view payload = reply.payload.GetText();
     nlohmann::ordered_json json{{"shard_index", reply.shard_index}, {"host", host}};
     if (!options_.shard_ids.empty()) json["shard_id"] = options_.shard_ids[reply.shard_index];
-    json["timing"] = ConvertTiming(reply.timing);
+    json["timing"] = ConvertTiming(reply.GetTiming());
     const uint64_t number = GetShardNumber(reply.shard_index);
     std::string text = fmt::format("shard {} ({}): ", number, host);
     if (const auto& error = reply.error) {

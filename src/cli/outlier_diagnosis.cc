@@ -50,7 +50,7 @@ struct Verdict {
 };
 
 std::string DescribeStraggler(const Straggler& straggler, uint32_t gather_count) {
-  constexpr std::array kReasons{"it did not respond in time",     "its node was late",
+  constexpr std::array kReasons{"it had not answered yet",        "its node was late",
                                 "it returned an error",           "its handler was slow",
                                 "it queued or declined the call", "the network was slow"};
   return fmt::format(
@@ -83,13 +83,14 @@ class OutlierFinder {
   [[nodiscard]] std::optional<Verdict> JudgeAccusations(const HostObservation& seen,
                                                         const Accusations& accusations) const;
   [[nodiscard]] std::optional<Verdict> JudgeHost(HostId host, const HostObservation& seen) const;
+  [[nodiscard]] std::optional<std::string> JudgeCallers(const ServiceSnapshot& state) const;
   [[nodiscard]] bool IsOftenLate(const Accusations& accusations) const;
 
   const HostId lead_;
   const StragglerSummary& summary_;
   std::map<HostId, HostObservation> hosts_;
   std::map<HostId, Accusations> accusations_;  // Of each of `hosts_`.
-  ServiceSnapshot median_;                     // Its node delay, queue time and handler time.
+  ServiceSnapshot median_;                     // Its node delays, queue time and handler time.
   std::map<std::string, Duration> round_trips_by_zone_;  // The medians.
   uint32_t median_late_count_ = 0;
   uint32_t max_late_count_ = 0;
@@ -118,6 +119,7 @@ OutlierFinder::OutlierFinder(const Observations& observations)
 
 void OutlierFinder::ComputeMedians() {
   std::vector<int64_t> node_delays;
+  std::vector<int64_t> max_node_delays;
   std::vector<int64_t> queue_times;
   std::vector<int64_t> handler_times;
   std::vector<uint32_t> late_counts;
@@ -129,13 +131,16 @@ void OutlierFinder::ComputeMedians() {
     max_late_count_ = std::max(max_late_count_, late_count);
     if (!seen.state) continue;
     // An idle node has nothing to be late for.
-    if (seen.state->worker_count > 0 || seen.state->callback_delay_ns >= 0)
+    if (seen.state->worker_count > 0 || seen.state->callback_delay_ns >= 0) {
       node_delays.push_back(seen.state->node_delay_ns);
+      max_node_delays.push_back(seen.state->max_node_delay_ns);
+    }
     if (seen.state->handler_time_ns == 0) continue;
     queue_times.push_back(seen.state->queue_time_ns);
     handler_times.push_back(seen.state->handler_time_ns);
   }
   median_ = {.node_delay_ns = ComputeMedian(node_delays),
+             .max_node_delay_ns = ComputeMedian(max_node_delays),
              .queue_time_ns = ComputeMedian(queue_times),
              .handler_time_ns = ComputeMedian(handler_times)};
   for (const auto& [zone, times] : round_trips) round_trips_by_zone_[zone] = ComputeMedian(times);
@@ -254,6 +259,18 @@ std::optional<Verdict> OutlierFinder::JudgeHost(HostId host, const HostObservati
   return verdict ? verdict : JudgeAccusations(seen, accusations);
 }
 
+// Few of a job's pauses coincide with a short gather, so one severe delay counts too.
+std::optional<std::string> OutlierFinder::JudgeCallers(const ServiceSnapshot& state) const {
+  const bool recurs = IsMuchLonger(state.callback_delay_ns, median_.node_delay_ns, kMinLateness);
+  if (!recurs &&
+      !IsMuchLonger(state.max_callback_delay_ns, median_.max_node_delay_ns, kMinLateness))
+    return std::nullopt;
+  return fmt::format(
+      "results have waited {} {} for a job there: its callbacks are slow, or it was paused",
+      FormatNanoseconds(recurs ? state.callback_delay_ns : state.max_callback_delay_ns),
+      recurs ? "repeatedly" : "at least once");
+}
+
 std::vector<OutlierFinding> OutlierFinder::ListFindings() const {
   std::vector<OutlierFinding> findings;
   for (const auto& [host, seen] : hosts_) {
@@ -268,16 +285,10 @@ std::vector<OutlierFinding> OutlierFinder::ListFindings() const {
       if (avoided != nullptr) finding.evidence.push_back(DescribeAvoidance(*avoided));
     }
     // A pause of the host delays its callers too.
-    if (seen.state && (!verdict || verdict->cause != OutlierCause::kPausedHost) &&
-        IsMuchLonger(seen.state->callback_delay_ns, median_.node_delay_ns, kMinLateness)) {
+    if (!seen.state || (verdict && verdict->cause == OutlierCause::kPausedHost)) continue;
+    if (std::optional<std::string> evidence = JudgeCallers(*seen.state))
       findings.push_back(
-          {.host = host,
-           .cause = OutlierCause::kSlowCaller,
-           .late_gather_count = host == lead_ ? summary_.gather_count : 0,
-           .evidence = {fmt::format("results repeatedly wait {} for a job there: its callbacks are "
-                                    "slow, or it is short of CPU",
-                                    FormatNanoseconds(seen.state->callback_delay_ns))}});
-    }
+          {.host = host, .cause = OutlierCause::kSlowCaller, .evidence = {std::move(*evidence)}});
   }
   std::ranges::stable_sort(findings, {}, [](const OutlierFinding& finding) {
     return std::pair(finding.cause == OutlierCause::kLateResponses,

@@ -1,4 +1,6 @@
 // The methods of Client for gathers and services.
+#include <bit>
+
 #include "client/buffer.h"
 #include "client/client_impl.h"
 #include "client/service_update.h"
@@ -8,6 +10,12 @@ namespace {
 
 // A nested gather leaves a tenth of its parent's remaining time for the parent's own reply.
 constexpr int kParentReserveDivisor = 10;
+
+// The content of Reply::packed_timing.
+struct PackedTiming {
+  ShardTiming timing;
+  Duration latency;
+};
 
 // Runs the callbacks of one gather. They can run well after the session has decided, because the
 // thread was descheduled or earlier callbacks were slow. So the observer has a view of its own, and
@@ -54,7 +62,8 @@ class GatherObserver {
       if (!view_.AcceptResult(shard) || !on_reply_) continue;
       Reply reply{.shard_index = shard.shard_index,
                   .host = shard.host,
-                  .timing = shard.timing.Expand(now - start_time_)};
+                  .packed_timing = std::bit_cast<decltype(Reply::packed_timing)>(
+                      PackedTiming{shard.timing, now - start_time_})};
       if (shard.result) {
         reply.payload = BufferConverter::MakeBuffer(std::move(*shard.result));
       } else {
@@ -127,6 +136,11 @@ GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
 }
 
 }  // namespace
+
+ReplyTiming Reply::GetTiming() const {
+  const auto [timing, latency] = std::bit_cast<PackedTiming>(packed_timing);
+  return timing.Expand(latency);
+}
 
 Result<GatherUpdate> Client::Gather(const GatherOptions& options, ReplyCallback on_reply) {
   return WaitForResult<GatherUpdate>([&](Callback<GatherUpdate> callback) {

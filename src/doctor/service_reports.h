@@ -39,20 +39,21 @@ struct ServiceSnapshot {
   bool is_faulty = false;
   int64_t queue_time_ns = 0;
   int64_t handler_time_ns = 0;
-  int64_t callback_delay_ns = -1;  // Recurring, of its callers there; -1 without recent ones.
+  int64_t callback_delay_ns = -1;     // Recurring, of its callers there; -1 without recent ones.
+  int64_t max_callback_delay_ns = 0;  // 0 unless it was a quarter of a timeout.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(hold_time_ns, node_delay_ns, max_node_delay_ns, path_mbps, worker_count, running_count,
           queued_count, stuck_worker_count, is_faulty, queue_time_ns, handler_time_ns,
-          callback_delay_ns);
+          callback_delay_ns, max_callback_delay_ns);
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServiceSnapshot, hold_time_ns, node_delay_ns,
                                                 max_node_delay_ns, path_mbps, worker_count,
                                                 running_count, queued_count, stuck_worker_count,
                                                 is_faulty, queue_time_ns, handler_time_ns,
-                                                callback_delay_ns)
+                                                callback_delay_ns, max_callback_delay_ns)
 
 // Why a host has held up a gather.
 enum class LateReason : uint8_t { kNoResponse, kHostDelay, kError, kHandler, kQueue, kNetwork };

@@ -130,7 +130,8 @@ v1::ShardResult BuildShardResult(const Reply& reply) {
   v1::ShardResult result;
   result.set_shard_index(reply.shard_index);
   result.set_host(reply.host);
-  if (reply.timing.attempt_count > 0) FillTiming(reply.timing, *result.mutable_timing());
+  if (const ReplyTiming timing = reply.GetTiming(); timing.attempt_count > 0)
+    FillTiming(timing, *result.mutable_timing());
   if (!reply.error) {
     result.set_reply(std::string(reply.payload.GetText()));
     return result;

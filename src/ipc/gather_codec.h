@@ -165,24 +165,37 @@ void SerializeBody(Codec& /*codec*/, StopRequest& /*request*/) {}
 
 // As three words, which cost a fraction of the instructions of nine numbers.
 template <typename Codec>
-void SerializeTiming(Codec& codec, ShardTiming& timing) {
-  auto words = std::bit_cast<std::array<uint64_t, 3>>(timing);
-  codec(Fixed64{words[0]}, Fixed64{words[1]}, Fixed64{words[2]});
-  if constexpr (Codec::kIsDecoder) timing = std::bit_cast<ShardTiming>(words);
+void SerializeTimedShard(Codec& codec, ShardResult& shard) {
+  auto words = std::bit_cast<std::array<uint64_t, 3>>(shard.timing);
+  codec(shard.shard_index, shard.host, Fixed64{words[0]}, Fixed64{words[1]}, Fixed64{words[2]});
+  if constexpr (Codec::kIsDecoder) shard.timing = std::bit_cast<ShardTiming>(words);
+}
+
+// Results that have timings follow a count that is otherwise invalid.
+template <typename Codec>
+bool SerializeTimingMarker(Codec& codec, const std::vector<ShardResult>& results) {
+  constexpr uint64_t kMarker = kMaxShardCount + 1;
+  uint64_t marker = kMarker;
+  if constexpr (Codec::kIsDecoder) {
+    Decoder lookahead = codec;
+    lookahead(marker);
+    if (marker != kMarker) return false;
+  } else if (results.empty() || results.front().timing.attempt_count == 0) {
+    return false;
+  }
+  codec(marker);
+  return true;
 }
 
 template <typename Codec>
 void SerializeBody(Codec& codec, GatherProgress& progress) {
+  const bool has_timings = SerializeTimingMarker(codec, progress.results);
   SerializeList(codec, progress.results, kMaxShardCount, [&](ShardResult& shard) {
-    codec(shard.shard_index, shard.host);
+    has_timings ? SerializeTimedShard(codec, shard) : codec(shard.shard_index, shard.host);
     SerializeResult(codec, shard.checksum, shard.result);
   });
   bool has_update = progress.update.has_value();
-  bool has_timings = !progress.results.empty() && progress.results.front().timing.attempt_count > 0;
-  SerializeFlags(codec, has_update, has_timings);
-  if (has_timings) {
-    for (ShardResult& shard : progress.results) SerializeTiming(codec, shard.timing);
-  }
+  codec(has_update);
   if (has_update) {
     GatherUpdate& update = progress.update ? *progress.update : progress.update.emplace();
     codec(update.status, update.miss_reason, progress.report_time);

@@ -246,7 +246,8 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         // lead's answer would put a watcher's deadline too late. This thread can be
         // descheduled within a batch.
         now_ = Clock::now();
-        lateness_.RecordEvent(datagram.arrival, now_);
+        // The first datagram has waited longest.
+        if (socket_delay_ == Duration::zero()) lateness_.RecordEvent(datagram.arrival, now_);
         if (datagram.peer == kUnknownHost) return HandleJoinRequest(datagram);
         const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence,
                                     datagram.datagram_count};

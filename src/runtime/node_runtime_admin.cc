@@ -121,11 +121,12 @@ ServiceSnapshot NodeRuntime::TakeServiceSnapshot(const ServiceQuery& query) {
   now_ = Clock::now();
   node_->AdvanceTime(now_);
   const LatenessMeter::Lateness lateness = lateness_.GetLateness(now_);
-  ServiceSnapshot state{
-      .node_delay_ns = lateness.recurring.count(),
-      .max_node_delay_ns = lateness.maximum.count(),
-      .callback_delay_ns =
-          outcome_statistics_.FindCallbackDelay(now_, query.name).value_or(Duration(-1)).count()};
+  ServiceSnapshot state{.node_delay_ns = lateness.recurring.count(),
+                        .max_node_delay_ns = lateness.maximum.count()};
+  if (const auto delay = outcome_statistics_.FindCallbackDelay(now_, query.name)) {
+    state.callback_delay_ns = delay->recurring.count();
+    state.max_callback_delay_ns = delay->maximum.count();
+  }
   const NodeMetrics metrics = node_->GetMetrics();
   if (metrics.egress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath))
     state.path_mbps =

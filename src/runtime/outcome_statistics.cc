@@ -18,6 +18,7 @@ void AddGatherOutcome(Time now, const OutcomeRecord& record, OutcomeGroup& group
   const Duration delay = std::clamp(record.callback_delay, Duration::zero(), kMaxGatherTimeout);
   group.callback_delay.AddValue(std::chrono::duration<double>(delay).count());
   group.callback_lateness.RecordEvent(now - delay, now);
+  if (4 * delay >= record.timeout) group.severe_callback_lateness.RecordEvent(now - delay, now);
   group.end_time = now;
 }
 
@@ -79,17 +80,20 @@ OutcomeGroup& OutcomeStatistics::FindOrAddGroup(const OutcomeRecord& record) {
   return user.gathers.emplace(service, CreateOutcomeGroup(uid, true, service)).first->second;
 }
 
-std::optional<Duration> OutcomeStatistics::FindCallbackDelay(Time now,
-                                                             std::string_view service) const {
-  std::optional<Duration> delay;
+std::optional<LatenessMeter::Lateness> OutcomeStatistics::FindCallbackDelay(
+    Time now, std::string_view service) const {
+  std::optional<LatenessMeter::Lateness> worst;
   for (const auto& [uid, user] : users_) {
     for (const auto& [label, group] : user.gathers) {
-      if ((service.empty() || label == GetServiceLabel(service)) &&
-          group.end_time > now - kMaxCallbackDelayAge)
-        delay = std::max(delay, std::optional(group.callback_lateness.GetLateness(now).recurring));
+      if ((!service.empty() && label != GetServiceLabel(service)) ||
+          group.end_time <= now - kMaxCallbackDelayAge)
+        continue;
+      auto& [recurring, maximum] = worst ? *worst : worst.emplace();
+      recurring = std::max(recurring, group.callback_lateness.GetLateness(now).recurring);
+      maximum = std::max(maximum, group.severe_callback_lateness.GetLateness(now).maximum);
     }
   }
-  return delay;
+  return worst;
 }
 
 std::vector<OutcomeGroup> OutcomeStatistics::ListGroups() const {

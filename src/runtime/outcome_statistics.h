@@ -51,7 +51,8 @@ struct OutcomeGroup {
   Histogram callback_delay{kCallbackDelayBoundsSeconds};
   TimingSums last_replies;
   LatenessMeter callback_lateness;
-  Time end_time = Time::min();  // Of the latest.
+  LatenessMeter severe_callback_lateness;  // Only the delays of a quarter of the timeout or more.
+  Time end_time = Time::min();             // Of the latest.
 };
 
 class OutcomeStatistics {
@@ -63,8 +64,10 @@ class OutcomeStatistics {
 
   void AddOutcome(Time now, const OutcomeRecord& record);
   [[nodiscard]] std::vector<OutcomeGroup> ListGroups() const;
-  // The highest recurring delay of the users who have recently called `service`, or any service.
-  [[nodiscard]] std::optional<Duration> FindCallbackDelay(Time now, std::string_view service) const;
+  // The worst over the users who have recently called `service`, or any service if that is empty.
+  // Its maximum is that of the severe delays.
+  [[nodiscard]] std::optional<LatenessMeter::Lateness> FindCallbackDelay(
+      Time now, std::string_view service) const;
 
  private:
   struct UserGroups {

@@ -99,5 +99,12 @@ TEST_F(OutlierDiagnosisTest, ASlowCallerIsNamedOnAnyHost) {
   EXPECT_THAT(ListCauses(), ElementsAre("7 slow_caller"));
 }
 
+TEST_F(OutlierDiagnosisTest, OneSevereCallbackDelayCountsUnlessEveryHostHasHadSuchAPause) {
+  GetState(0).max_callback_delay_ns = 60 * kMillisecondNs;
+  EXPECT_THAT(ListCauses(), ElementsAre("0 slow_caller"));
+  for (HostId host = 1; host <= 8; ++host) GetState(host).max_node_delay_ns = 50 * kMillisecondNs;
+  EXPECT_THAT(ListCauses(), ElementsAre());
+}
+
 }  // namespace
 }  // namespace coflow

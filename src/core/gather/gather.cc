@@ -338,7 +338,8 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
   shard.announcement_time = services_.now;
   StartTiming(shard, peer, GetStartTime(),
               CallTimes{frame.handler_time_us, frame.queue_time_us, frame.delays},
-              resources_.ports.GetPeers().HasCapability(peer, Capability::kHostHealth));
+              (shard.expects_ack && HasOneAttempt(shard)) ||
+                  resources_.ports.GetPeers().HasCapability(peer, Capability::kHostHealth));
   const Duration handler_time = GetCallTime(frame);
   table_.RecordRoundTrip(shard, peer, services_.now - shard.delivery_time - handler_time);
   shard.lateness = std::max(services_.now - shard.GetDueTime(handler_time), Duration::zero());

@@ -7,8 +7,14 @@
 
 namespace coflow {
 
+// A gather ends long before the result overflows.
 inline uint32_t ConvertToMicroseconds(Duration time) {
-  return std::clamp<Duration>(time, Duration::zero(), 2 * kMaxGatherTimeout) / 1us;
+  return static_cast<uint64_t>(std::max(time, Duration::zero()).count()) / 1000;
+}
+
+// Without the POPCNT instruction, std::has_single_bit is a call.
+inline bool HasOneAttempt(const Shard& shard) {
+  return (shard.chosen_replicas & (shard.chosen_replicas - 1)) == 0;
 }
 
 // When `host` was sent the request that it has answered. A lost request is the network's fault.
@@ -36,14 +42,15 @@ inline void StartTiming(Shard& shard, HostId host, Time start_time,
 // The last byte of the result reached this host `latency` after the start of the gather.
 inline void FinishTiming(Shard& shard, Duration latency) {
   ShardTiming& timing = shard.timing;
-  const Duration rest = latency - timing.GetLatency();
-  if (rest >= Duration::zero()) {
-    timing.network_time_us = ConvertToMicroseconds(rest);
+  const int64_t rest_us = int64_t{ConvertToMicroseconds(latency)} - timing.request_delay_us -
+                          timing.host_delay_us - timing.queue_time_us - timing.handler_time_us;
+  if (rest_us >= 0) {
+    timing.network_time_us = rest_us;
   } else {
     // The replica has answered an earlier request than its last.
-    timing.request_delay_us = ConvertToMicroseconds(timing.request_delay_us * 1us + rest);
+    timing.request_delay_us = std::max<int64_t>(timing.request_delay_us + rest_us, 0);
   }
-  timing.attempt_count = std::max(std::popcount(shard.chosen_replicas), 1);
+  timing.attempt_count = HasOneAttempt(shard) ? 1 : std::popcount(shard.chosen_replicas);
   timing.retry_count = shard.retry_count;
 }
 
