@@ -84,3 +84,7 @@ Review found one deadlock that the soak had not: a handler's `StopServing` waite
 `go test -race -run Soak -soak-duration 10m -timeout 20m` ran with `cgocheck=2` and `MALLOC_PERTURB_`. It had 460,000 gathers, of which 345,000 were complete, and 865,000 nested ones.
 Meanwhile 523 daemons were killed and 541 terminated, 3,678 handlers and reply callbacks closed their client, and 102,000 handlers panicked. No byte was wrong, and nothing crashed or hung.
 The counts of goroutines and descriptors returned to their starting values, and the Go heap grew by 11 KB.
+
+The C heap grew by 1.8 MB, and by 3.6 MB in a second run of 570,000 complete gathers without the race detector. That was steady enough to look like a leak.
+Under `heaptrack`, the live C heap of an open client was 1.14 MB after 30 s and 1.28 MB after 110 s. Most of the difference is in two bounded stores: the spare nodes of `Inbox`, of which producers that collide
+allocate up to 4,096, and the last 16,384 error messages. `mallinfo2` also counts glibc's thread caches. No run was long enough to show the plateau.
