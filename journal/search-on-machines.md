@@ -64,3 +64,8 @@ The [performance page](../docs/performance-machines.md#2000-hosts-on-250-machine
 On one machine, a restarted daemon's port refuses datagrams at once, and a round trip takes microseconds. Does a rolling upgrade from 0.6.0 fail queries on 16 separate machines?
 
 No gather failed beyond the background rate. Stored coflows were refused for the first 40 s, which had begun just before the first restart. The run needed a control without restarts, and had none.
+
+## The fifth question
+
+Queries now overtake a shuffle's Sends in the job's socket, receivers no longer delay their syncs, and an overload of gathers sheds stored coflows too. One machine shows each gain, but has no tunnel whose queue eight hosts share.
+Does the goodput now hold at two and five times the rate on 2,000 hosts, and what does the start of the shuffle cost?
