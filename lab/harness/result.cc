@@ -371,6 +371,9 @@ std::string FormatResult(const Json& result) {
     add_line("machine", fmt::format("{} us of CPU per flow; CPUs {}% busy; p99 start lag {} ms",
                                     count("total_cpu_us_per_flow"), percent("cpu_busy_share"),
                                     FormatNumber(result["open_lag_ms"]["p99"], 1, 2)));
+    constexpr double kMaxTimelyStartLagMs = 10;  // Half of the workloads' usual shortest timeout.
+    if (result["open_lag_ms"]["p99"] > kMaxTimelyStartLagMs)
+      add_line("", "The jobs started late, so this machine lacks the CPU time for this run.");
   }
   add_line("violations", count("violations"));
   for (const Json& example : result.at("violation_examples")) add_line("", example);
