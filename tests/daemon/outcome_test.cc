@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/options.h"
 #include "runtime/lateness_meter.h"
 #include "runtime/outcome_history.h"
 #include "runtime/outcome_statistics.h"
@@ -130,7 +129,7 @@ TEST(OutcomeHistoryTest, BlamesThePartThatExceedsTheTypicalReply) {
 
 TEST(LatenessMeterTest, SeparatesOnePauseFromRecurringOnesAndForgetsBoth) {
   LatenessMeter meter;
-  meter.RecordEvent(kNever, Time(100s));
+  meter.RecordEvent(Time::max(), Time(100s));
   meter.RecordEvent(Time(100s), Time(102s));
   EXPECT_EQ(meter.GetLateness(Time(102s)).recurring, 0s);
   for (const Time time : {Time(103s), Time(104s)}) meter.RecordEvent(time, time + 60ms);
