@@ -150,6 +150,8 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [Hashing Dask's keys by their values](dask-key-hash.md)
 - [The start of a `coflow` command](cli-start.md)
 - [Monitoring and explanations](monitoring.md)
+- [Timings in each reply](reply-timings.md)
+- [Naming the cause of slow queries](slow-query-diagnosis.md)
 - [How `coflow doctor` probes peers](doctor-probes.md)
 - [A new user's first build](first-build.md)
 

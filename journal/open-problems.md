@@ -190,6 +190,8 @@ These come from reading the code, and have no test yet.
 
 ## Interfaces
 
+- [Reply timings](reply-timings.md) cost the caller's host 2% to 4% of its user-mode instructions, and count a node's pause within a large reply as network time.
+  The thresholds of [`coflow peers`](slow-query-diagnosis.md) are untested beyond 12 hosts, and it can report the slow callbacks of an embedded lead as a paused host.
 - A notice waits for a running callback of a C or C++ job, unless the job allows concurrent notices. With 4 busy threads for each CPU and
   640 µs of callbacks in each gather, about 1 in 1,300 is late. [No default can change that](late-notices.md#only-the-jobs-code-excludes-a-notice) while callbacks never overlap.
 - Concurrent notices were compared with the default only in C++ on one machine. The runs on 250 VMs used them, and still had up to 3 late
