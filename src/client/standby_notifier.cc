@@ -268,7 +268,13 @@ void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeR
   }
   const CallbackLock callback_lock;
   const std::lock_guard lock(watcher->mutex);
-  const auto* update = std::get_if<StatusUpdate>(&reply);
+  auto* update = std::get_if<StatusUpdate>(&reply);
+  // The session accepted this demotion in time, but it may have waited for other callbacks since.
+  if (update != nullptr && update->status == Status::kDemoted &&
+      watcher->status != Status::kDemoted && Clock::now() >= update->deadline.value_or(kNever)) {
+    update->status = watcher->status;
+    update->at_risk = true;
+  }
   if (update == nullptr || update->at_risk || update->status >= Status::kDemoted) {
     watcher->notice_time = kNever;
   }

@@ -61,6 +61,16 @@ TEST_F(StandbyNotifierTest, DeliversAVersionThatComesWithoutResults) {
   EXPECT_EQ(version, "v1");
 }
 
+TEST_F(StandbyNotifierTest, DeliversNoDemotionAfterTheDeadline) {
+  const Time deadline = Clock::now() - 1ms;
+  const ReplyHandler handler = StartWatch(20ms, deadline);
+  Deliver(handler, {.status = Status::kDemoted, .deadline = deadline});
+  Deliver(handler, {.status = Status::kMissed, .deadline = deadline});
+  EXPECT_THAT(updates_, testing::Not(testing::Contains(testing::StartsWith("demoted"))));
+  EXPECT_EQ(updates_.front(), "pending!");
+  EXPECT_EQ(updates_.back(), "missed");
+}
+
 TEST_F(StandbyNotifierTest, DeliversAnUnreachableHostAfterItsOwnNotice) {
   const ReplyHandler handler = StartWatch(20ms, Clock::now() + 20ms);
   ASSERT_TRUE(WaitForUpdates(1));
