@@ -292,6 +292,50 @@ def run_polling_aggregator(simulator: Simulator) -> Iterator[Figure]:
     yield Figure("on time", get_on_time(result), ">=", 99)
 
 
+def run_late_polls(simulator: Simulator) -> Iterator[Figure]:
+    flags = "--workload aggregator --hosts 400 --link-mbps 10000 --duration-s 1"
+    result = simulator.run(f"{flags} --set poll_interval_us=300")
+    yield Figure("on time", get_on_time(result))
+    yield Figure("dropped", 100 * result["drop_share"], "<=", 9)
+
+
+NOISY_FLEET = (
+    "--workload uniform --hosts 2000 --link-mbps 10000 --duration-s 3 --rtt 4ms --port-buffer 1MiB"
+    " --set mtu=9000 --set jitter_us=1500 --set max_steal_share=0.4 --set datagram_cpu_us=20"
+    " --set byte_cpu_ns=1"
+)
+
+
+def run_slow_hosts(replica_count: int, simulator: Simulator) -> Iterator[Figure]:
+    flags = f"{NOISY_FLEET} --replicas {replica_count}"
+    target = 75.0
+    if replica_count > 1:
+        healthy_share = get_on_time(simulator.run(flags))
+        yield Figure("without slow hosts", healthy_share)
+        target = healthy_share - 1
+    result = simulator.run(f"{flags} --set slow_cpu_factor=14 --set last_slow_host=15")
+    yield Figure("on time", get_on_time(result), ">=", target)
+
+
+def run_outsized_replies(simulator: Simulator) -> Iterator[Figure]:
+    """Only the lead's port is overloaded. In a fifth of the gathers, one reply has 120 KB more."""
+    rng = random.Random(simulator.seed)
+    trace = simulator.args.directory / f"outsized-replies.{simulator.seed}.csv"
+    with trace.open("w") as file:
+        print("coflow,start_us,deadline_us,sender,receiver,bytes,ready_us", file=file)
+        start_s, coflow = 0.0, 0
+        while start_s < 2:
+            prefix = f"{coflow},{start_s * 1e6:.0f},{rng.uniform(80e3, 120e3):.0f}"
+            sizes = [rng.choice((100, 5000))] * 96
+            sizes[0] += 120_000 if rng.random() < 0.2 else 0
+            for sender, size in zip(rng.sample(range(1, 128), len(sizes)), sizes):
+                print(prefix, sender, 0, size, rng.randrange(1000), sep=",", file=file)
+            start_s += rng.expovariate(700)
+            coflow += 1
+    result = simulator.run("--hosts 128 --link-mbps 1000", trace)
+    yield Figure("on time", get_on_time(result), ">=", 81)
+
+
 def format_compute_flags(load: float) -> str:
     flags = "--workload compute --hosts 448 --link-mbps 10000"
     return f"{flags} --load {load} --duration-s {4 if load >= 2 else 6}"
@@ -332,6 +376,10 @@ def list_cases(traces: Path | None) -> dict[str, Case]:
         **list_worker_cases(),
         "varied-handlers": run_varied_handlers,
         "polling-aggregator": run_polling_aggregator,
+        "late-polls": run_late_polls,
+        "slow-hosts/1-replica": partial(run_slow_hosts, 1),
+        "slow-hosts/3-replicas": partial(run_slow_hosts, 3),
+        "outsized-replies": run_outsized_replies,
         "hot-senders": run_hot_senders,
         "incast": partial(run_incast, "--workload incast"),
         "synchronized/1g": partial(
