@@ -300,12 +300,23 @@ Time NodeRuntime::CheckDisk() {
   if (now_ >= disk_check_time_) {
     disk_check_time_ = now_ + kDiskCheckInterval;
     store_health_.LogChanges(*store_);
+    LogRecoveryNeed();
     store_->StartDiskCheck();
     has_only_messages_ = false;
     return disk_check_time_;
   }
   const bool is_suspect = store_->GetStallTime() > Duration::zero() || GetStoreProblem();
   return is_suspect ? disk_check_time_ : kNever;
+}
+
+void NodeRuntime::LogRecoveryNeed() {
+  const HistoryStatus status = node_->GetHistoryStatus();
+  const bool needs_recovery =
+      status.state == HistoryState::kNeedsRecovery || status.state == HistoryState::kConflicting;
+  if (needs_recovery && !std::exchange(has_logged_recovery_need_, true))
+    LogEvent(spdlog::level::warn, "needs_recovery", status.message);
+  if (status.state == HistoryState::kReady && std::exchange(has_logged_recovery_need_, false))
+    LogEvent(spdlog::level::warn, "quorum_restored", "this host serves stored coflows again");
 }
 
 // Skipped clients stay ready, and the first one rotates, so none starves.

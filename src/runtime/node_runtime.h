@@ -160,6 +160,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void ServeClients(std::span<const epoll_event> events);
   // Returns when to call it again at the latest.
   Time CheckDisk();
+  void LogRecoveryNeed();
   // The same.
   Time AdvanceStopPhase();
   // Runs the store's completions until `is_done`. Returns false after `timeout`, or once
@@ -240,6 +241,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   std::unique_ptr<DiskStore> store_;  // Null without a data directory.
   bool detects_restores_ = false;     // Whether its file system tells a copy from the original.
   StoreHealthLogger store_health_;
+  bool has_logged_recovery_need_ = false;
   Time disk_check_time_;
   std::unique_ptr<Link> link_;
   Prober prober_;

@@ -174,19 +174,23 @@ def test_health_fails_while_the_host_is_draining(fetch_page, run_cli):
 
 
 def test_health_fails_until_a_host_without_a_quorum_is_recovered(
-    cluster, fetch_page, run_cli, lead, senders
+    cluster, fetch_page, run_cli, lead, senders, tmp_path
 ):
     store_flow(lead, senders[0], b"bytes")
     for host in (0, 2):
         cluster.kill_host(host)
         (cluster.get_data_directory(host) / "directory_id").unlink()
-    for host in (0, 2):
-        cluster.start_host(host)
+    log_path = tmp_path / "host0.log"
+    with open(log_path, "w") as log:
+        cluster.start_host(0, stderr=log)
+    cluster.start_host(2)
     wait_until(lambda: "coflow recover" in fetch_page("/health")[1])
     assert fetch_page("/health")[0] == 503
     assert "\ncoflow_needs_recovery 1\n" in fetch_page("/metrics")[1]
+    wait_until(lambda: "event=needs_recovery" in log_path.read_text())
     run_cli("recover")
     wait_until(lambda: fetch_page("/health") == (200, "ok; quarantined coflows: 1\n"))
+    wait_until(lambda: "event=quorum_restored" in log_path.read_text())
     run_cli("recover", "--assume-current")
     wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
 
