@@ -125,10 +125,10 @@ Result<> DirectoryMonitor::CheckPath(const std::string& name) {
   if (!expected) return {};
   std::unique_lock lock(mutex_);
   // The log itself verifies the segment that it writes.
-  const auto sealed_index = name == last_written_segment_ ? std::nullopt : ParseSegmentName(name);
+  const std::optional<uint64_t> index = ParseSegmentName(name);
+  const bool is_sealed = index && name != last_written_segment_;
   lock.unlock();
-  const Result<FileState> actual =
-      LoadState(AT_FDCWD, directory_ + "/" + name, sealed_index.has_value());
+  const Result<FileState> actual = LoadState(AT_FDCWD, directory_ + "/" + name, is_sealed);
   if (FindExpectedState(name) != expected) return {};  // Another thread of the store changed it.
   if (!actual) {
     return MakeInterferenceError(name, fmt::format("is gone ({})", actual.error().message));
@@ -137,9 +137,9 @@ Result<> DirectoryMonitor::CheckPath(const std::string& name) {
     return MakeInterferenceError(name, "was replaced by another file");
   }
   // NFS and FUSE also change the time at write-back, so a change only causes a verification.
-  if (sealed_index && actual->modification_time != expected->modification_time) {
+  if (is_sealed && actual->modification_time != expected->modification_time) {
     lock.lock();
-    if (expected->modification_time) ++modification_counts_[*sealed_index];
+    if (expected->modification_time) ++modification_counts_[index.value_or(0)];
     if (const auto found = expected_states_.find(name); found != expected_states_.end())
       found->second.modification_time = actual->modification_time;
     lock.unlock();
