@@ -122,6 +122,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [Syncs of wide fan-outs on a shared disk](shared-disks.md)
 - [The cost of a small stored flow](stored-flow-cost.md)
 - [The start of a shuffle beside gathers](shuffle-start.md)
+- [Refused stored coflows during a rolling upgrade](upgrade-refusals.md)
 - [Keeping files off the event loop](reads-off-the-loop.md)
 - [A 1 GB flow from memory](large-flow-in-memory.md)
 

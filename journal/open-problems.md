@@ -116,8 +116,10 @@ These come from reading the code, and have no test yet.
 - In the simulator, gathers keep 62% of a sender's CPU at twice its capacity, and 30% of the admitted miss when every CPU is overloaded. Both are undiagnosed.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
 - **With `search` through 2,000 daemons, 89% to 93% of the gathers and at most 45% of the stored coflows are on time.** At twice the rate fewer gathers complete than at the normal one, and at five times almost none,
-  since no stored coflow is then shed. The start of a shuffle of 80 GB costs half of the gathers for 4 s, and 3 points afterwards; see [the runs](search-on-machines.md#the-third-question).
-- During a rolling upgrade from 0.6.0, 29% of the stored coflows were refused. Whether the upgrade caused that is unknown.
+  since no stored coflow is then shed. A shuffle of 80 GB cost the gathers 3 points; see [the runs](search-on-machines.md#the-third-question).
+- The start of a shuffle in a separate job, whose client is [not paced](shuffle-start.md), probably costs the gathers of its senders a few points for a second.
+- A flow of a stored fan-out [still costs](stored-flow-cost.md#what-stands-in-the-way) 11 datagrams and up to three syncs.
+- During a rolling upgrade from 0.6.0, 29% of the stored coflows were refused. On one machine that [happens only under overload](upgrade-refusals.md), where a mixed cluster can shed more than 0.6.0 alone.
 - **On 56 machines, 5 and 10 times the rate gave 780 to 1,000 and 570 gathers a second,** against 1,310 at twice the rate. [Earlier builds](gathers-on-machines.md#release-050)
   met both targets on other VMs.
 
