@@ -8,7 +8,7 @@ using SupersededSenderTest = ScenarioTest;
 
 // K1561. Host 1 has a grant that its port uses only slowly, and is cut off while the coflow
 // completes with the attempt of host 2.
-TEST_F(SupersededSenderTest, DISABLED_StopsSoonAfterTheHeal) {
+TEST_F(SupersededSenderTest, StopsSoonAfterTheHeal) {
   Time last_normal_time;
   Start({.host_count = 4,
          .fabric = {.link_mbps = 100},

@@ -45,6 +45,7 @@ class Retry {
   void Stop();
   // For use in the callback; applies from the next call on.
   void SetUrgency(Urgency urgency) { urgency_ = urgency; }
+  [[nodiscard]] Urgency GetUrgency() const { return urgency_; }
   [[nodiscard]] bool IsRunning() const { return timer_.IsSet() || wait_sequence_ != 0; }
   // The calls since the start.
   [[nodiscard]] int GetAttemptCount() const { return attempt_count_; }

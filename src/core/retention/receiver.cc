@@ -130,8 +130,16 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
 
 bool Receiver::HandleData(HostId peer, const DataFrame& frame) {
   ReceivedCoflow* coflow = FindCoflow(frame.key);
-  if (coflow != nullptr) coflow->HandleData(peer, frame);
-  return coflow != nullptr;
+  if (coflow != nullptr) {
+    coflow->HandleData(peer, frame);
+    return true;
+  }
+  // The sender has missed the success of another attempt, and would use up its grant.
+  if (const Holding* holding = FindClosedHolding(frame.key);
+      holding != nullptr && holding->outcome.IsSuccess()) {
+    layers_.transmitter.Post(peer, StatusFrame{frame.key, holding->outcome}, kPacedDelay);
+  }
+  return false;
 }
 
 void Receiver::HandleWithdraw(HostId peer, const WithdrawFrame& frame) {

@@ -16,15 +16,20 @@ void StatusAnnouncer::AnnounceStatus(HostId host, StatusFrame frame, const Sched
   const auto [entry, is_new] = announcements_.try_emplace(id, *this, id);
   Announcement& announcement = entry->second;
   announcement.expiry = std::max(announcement.expiry, schedule.expiry);
-  if (!is_new && !frame.time_left && announcement.frame.outcome.Covers(frame.outcome)) return;
+  const Duration timeout =
+      schedule.ack_delay + 2 * transmitter_.GetRtt().GetRetransmissionTimeout();
+  if (!is_new && !frame.time_left && announcement.frame.outcome.Covers(frame.outcome)) {
+    // As a receiver, this host can know better than as the lead that the status is urgent.
+    if (schedule.urgency.end > announcement.retry.GetUrgency().end)
+      announcement.retry.AwaitAnswer(host, timeout, schedule.urgency);
+    return;
+  }
   frame.needs_ack = true;
   frame.outcome.Merge(announcement.frame.outcome);
   if (!frame.flow_count) frame.flow_count = announcement.frame.flow_count;
   announcement.frame = frame;
   sweep_timer_.SetIfEarlier(services_.now + kSweepInterval);
-  announcement.retry.AwaitAnswer(
-      host, schedule.ack_delay + 2 * transmitter_.GetRtt().GetRetransmissionTimeout(),
-      schedule.urgency);
+  announcement.retry.AwaitAnswer(host, timeout, schedule.urgency);
   transmitter_.Post(host, frame, schedule.send_delay);
 }
 
