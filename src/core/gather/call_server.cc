@@ -42,7 +42,11 @@ void CallServer::StopServing(ClientId client, std::optional<uint64_t> request_id
 }
 
 void CallServer::Retire(RequestHandle handle) {
-  FailCalls(service_table_.Retire(handle.client, handle.request_id), "the service is stopping");
+  const std::vector<Call*> calls = service_table_.Retire(handle.client, handle.request_id);
+  if (calls.empty()) return;
+  // They are from the queue of one service, which stays in the table until it is unregistered.
+  const Service& service = *service_table_.Find(calls.front()->service_id);
+  FailCalls(calls, fmt::format("service {:?} is stopping", service.declaration.service));
 }
 
 void CallServer::FailCalls(const std::vector<Call*>& calls, std::string_view reason) {
