@@ -19,6 +19,8 @@ import coflow.Request;
 import coflow.ServeOptions;
 import coflow.Status;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +107,7 @@ class GatherTest extends ClusterFixture {
     assertEquals(List.of(40L, 0, -2L, 0),
         List.of(request.getShardId(), request.getShardIndex(), request.getCoflowId(),
             request.getCallerHost()));
-    assertEquals(new com.sun.security.auth.module.UnixSystem().getUid(), request.getCallerUid());
+    assertEquals(Files.getAttribute(Path.of("/proc/self"), "unix:uid"), request.getCallerUid());
     Duration remaining = request.getRemainingTime();
     assertTrue(!remaining.isNegative() && remaining.compareTo(TIMEOUT.plusSeconds(1)) < 0,
         remaining::toString);
