@@ -1,6 +1,6 @@
 # K1411: A MoveReceiver that has taken effect can fail with invalid_argument
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the check with an operator, as S21, in seeds 31482 and 31483 of `combined` on two and three hosts. The check that causes it is older than the directory.
@@ -10,6 +10,6 @@ A `Send` to the old receiver gets `conflict`. No acknowledged flow is affected.
 
 **Cause** The library repeats the call, and `Lead` checks `to_host` against the cluster file before it looks for a move that it has already recorded.
 
-**Option** Not built: answer a repeated move from the record first, with `unavailable` while its `to_host` is missing from the file.
+**Fix** The lead refuses `to_host` only once it has recovered its records and has not found the move. A recorded move completes, or fails with `unavailable`.
 
-**Tests** `tests/reproductions/fleet/applied_move_fails_as_invalid.py` is expected to fail.
+**Tests** `tests/reproductions/fleet/applied_move_fails_as_invalid.py`.

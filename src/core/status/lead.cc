@@ -225,18 +225,22 @@ Result<bool> Lead::AdvanceMove(const CoflowSpec& spec, ReceiverMove move, Time e
                      "only a coflow with a timeout above 1 s can move flows; coflow {} has {} ms",
                      spec.id, spec.timeout / 1ms);
   }
-  if (!services_.options.membership->Contains(move.to)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "to_host {} is not in the cluster file, as stored coflows require", move.to);
-  }
   LedCoflow* coflow = FindCoflow(ComputeKey(spec));
   if (coflow == nullptr && !recovery_cursor_) {
     return MakeError(ErrorCode::kNotFound, "host {} has no record of coflow {}", spec.lead,
                      spec.id);
   }
-  if (services_.now < expiry) return coflow != nullptr ? coflow->MoveReceiver(move) : false;
+  // An earlier call may have started the move, before the cluster file has changed.
+  const bool is_started = coflow != nullptr && coflow->HasMove(move);
+  const bool is_valid = is_started || services_.options.membership->Contains(move.to);
+  if (!is_valid && !recovery_cursor_) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "to_host {} is not in the cluster file, as stored coflows require", move.to);
+  }
+  if (services_.now < expiry)
+    return coflow != nullptr && is_valid ? coflow->MoveReceiver(move) : false;
   const auto error =
-      coflow != nullptr && coflow->HasMove(move)
+      is_started
           ? MakeError(ErrorCode::kUnavailable,
                       "the flows of coflow {} are being moved to to_host {}, but it or a witness "
                       "does not respond; repeat the call, or move them on from there",
