@@ -1,5 +1,6 @@
 // How a lead finds the replicas and the version of a gather by shard id.
 #include "gather/shard_id_fixture.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -199,6 +200,22 @@ TEST_P(ZoneTest, RepliesStayInTheZoneWhileItHasCapacity) {
 TEST_P(ZoneTest, OtherZonesTakeTheLoadThatExceedsIt) {
   RunLoad(500ms, 500us / GetParam());
   EXPECT_EQ(RunLoad(500ms, 500us / GetParam()).failed_count, 0);
+}
+
+// K1460.
+TEST_P(ZoneTest, ThePortIsProbedOnlyThroughHostsOfItsZone) {
+  std::array<int, 2> probe_counts{};  // By whether they cross zones.
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+      probe_counts[datagram.source % 3 != datagram.destination % 3] +=
+          std::is_same_v<Message, QueueProbeFrame>;
+    });
+    return true;
+  });
+  RunLoad(200ms, 1ms);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_GT(probe_counts[0], 0);
+  EXPECT_EQ(probe_counts[1], 0);
 }
 
 TEST_P(ZoneTest, TheLossOfTheZonesReplicasFailsNoLaterGather) {

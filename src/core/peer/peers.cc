@@ -402,6 +402,7 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   const bool has_returned = origin.boot_id == entry.previous_boot_id;
   if (has_returned) ReportDuplicateHost(origin.peer);
   ++(entry.boot_id == 0 ? services_.metrics.verified_peers : services_.metrics.peer_restarts);
+  if (entry.boot_id == 0 && services_.options.joiner_link_mbps) met_peers_.push_back(origin.peer);
   entry.previous_boot_id = std::exchange(entry.boot_id, origin.boot_id);
   entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
   entry.last_datagram_time = services_.now;
@@ -487,6 +488,23 @@ void Peers::NoteTimeLeft(HostId peer, const CoflowSpec& spec, Duration time_left
 Time Peers::BoundDeadline(const CoflowSpec& spec) const {
   return std::min(services_.now + spec.timeout,
                   ConvertToLocalTime(spec.lead, spec.lead_boot_id, Time(Duration(spec.rank))));
+}
+
+std::optional<HostId> Peers::ChooseProbedPeer() const {
+  constexpr int kMaxDrawCount = 64;
+  const HostId self = services_.options.host;
+  const bool has_zone = services_.ShareZone(self, self);
+  std::optional<HostId> peer;
+  for (int count = 0; count < kMaxDrawCount; ++count) {
+    if (count < kMaxDrawCount / 2 && !met_peers_.empty()) {
+      peer = met_peers_[services_.random() % met_peers_.size()];
+      if (!services_.published_hosts.Contains(*peer) || HasShutDown(*peer)) continue;
+    } else {
+      peer = services_.ChooseRandomPeer();
+    }
+    if (!peer || !has_zone || services_.ShareZone(*peer, self)) break;
+  }
+  return peer;
 }
 
 std::vector<HostId> Peers::ChooseHosts(uint64_t seed, size_t count,

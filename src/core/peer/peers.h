@@ -156,6 +156,10 @@ class Peers final : private HandshakePacer::Delegate {
   }
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
+  // A random other host, of this host's zone if possible, since the delay to another would look
+  // like a queue. A joiner prefers the few that it has met: a probe of any other waits for a
+  // handshake.
+  [[nodiscard]] std::optional<HostId> ChooseProbedPeer() const;
   // Up to `count` other hosts for which `is_eligible` holds; reachable ones first. They are in the
   // hash order, from the id `seed` modulo the number of ids.
   [[nodiscard]] std::vector<HostId> ChooseHosts(
@@ -240,6 +244,7 @@ class Peers final : private HandshakePacer::Delegate {
   uint64_t capabilities_ = kOwnCapabilities;
   uint64_t continuity_id_ = 0;
   Time last_handshake_end_time_ = Time::min();  // Of all peers.
+  std::vector<HostId> met_peers_;               // Only on a joiner.
   std::deque<HostId> unprobed_peers_;           // Of RequestConfirmation.
   Timer confirmation_timer_{services_.timers, [this] { SendConfirmationProbes(); }};
 };

@@ -84,7 +84,7 @@ Duration FabricEstimator::GetMaxUnqueuedRtt() const {
 
 void FabricEstimator::SendProbe(PortSide side, uint8_t queue, std::optional<HostId> peer) {
   // A random host is seldom one of the port's busy peers, whose queues are not this port's.
-  if (!peer) peer = services_.ChooseRandomPeer();
+  if (!peer) peer = peers_.ChooseProbedPeer();
   if (!peer) return;
   ++services_.metrics.queue_probes_sent;
   SendProbeFrame(
