@@ -37,6 +37,7 @@ struct LeadIdentity {
   BootId boot_id = 0;
   uint32_t owner_uid = 0;
   Duration clock_offset{};  // How far the lead's monotonic clock is ahead of this process's.
+  bool supports_shard_ids = false;  // And versions. It is false for a daemon of 0.6.0.
 };
 
 Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& lead, Time now);

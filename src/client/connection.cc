@@ -238,7 +238,8 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   const bool is_direct = (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
                          !bulk_sends_.ShouldQueue(now, request) &&
                          !std::holds_alternative<StopRequest>(request) &&
-                         !std::holds_alternative<RetireRequest>(request) && !may_be_deferred;
+                         !std::holds_alternative<RetireRequest>(request) && !may_be_deferred &&
+                         (supports_shard_ids_ || !NeedsShardIdSupport(request));
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
   if (is_direct && has_writer) WriteRequest(request_id, request);
   if (is_direct && is_local) {
@@ -617,6 +618,8 @@ void DaemonConnection::HandleConnect(const LeadIdentity& identity) {
   reconnect_delay_ = {};
   session_.SetNodeClockOffset(identity.clock_offset);
   session_.SetDaemonBootId(identity.boot_id);
+  supports_shard_ids_ = identity.supports_shard_ids || local_node_;
+  session_.SetShardIdSupport(supports_shard_ids_);
   session_.HandleConnect(Clock::now());
   is_connected_ = true;
 }

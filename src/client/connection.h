@@ -158,6 +158,7 @@ class DaemonConnection final : public EventHandler,
   AdmissionGate admission_gate_;
   BulkSendQueue bulk_sends_;
   std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> supports_shard_ids_ = false;
   std::atomic<bool> is_close_requested_ = false;
   std::atomic<void (*)()> interrupt_check_ = nullptr;
   std::atomic<BootId> boot_id_ = 0;

@@ -10,6 +10,13 @@ constexpr Duration kRenewalRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
+bool NeedsShardIdSupport(const ClientRequest& request) {
+  if (const auto* gather = std::get_if<GatherRequest>(&request))
+    return gather->IsById() || gather->version || !gather->tree_version.GetVersion().empty();
+  if (const auto* serve = std::get_if<ServeRequest>(&request)) return serve->has_own_queue;
+  return std::holds_alternative<ServiceUpdateRequest>(request);
+}
+
 void GatherSession::StartGather(Time now, uint64_t request_id, ClientRequest request,
                                 Time notice_time, ReplyHandler handler) {
   GatherView view(std::get<GatherRequest>(request));
@@ -19,14 +26,14 @@ void GatherSession::StartGather(Time now, uint64_t request_id, ClientRequest req
   if (!is_connected_ && !is_node_restarting_)
     return EndGather(now, position, MissReason::kNodeLost);
   SetTimer(request_id, position->second->timeout, notice_time);
-  if (is_connected_) transport_.SendRequest(request_id, position->second->request);
+  if (is_connected_) SendGather(position);
 }
 
 void GatherSession::StartService(Time now, uint64_t request_id, ClientRequest request,
                                  ReplyHandler handler) {
   Service& service = services_[request_id];
   service = {std::move(request), ShareHandler(std::move(handler))};
-  if (is_connected_) return transport_.SendRequest(request_id, service.request);
+  if (is_connected_) return SendService(services_.find(request_id));
   SetTimer(request_id, service.timeout, now + reconnect_timeout_);
 }
 
@@ -64,38 +71,54 @@ void GatherSession::HandleConnect(BootId daemon_boot_id) {
   const bool has_restarted = std::exchange(daemon_boot_id_, daemon_boot_id) != daemon_boot_id;
   is_connected_ = true;
   is_node_restarting_ = false;
-  if (!has_restarted) FailRefusedServices();
   // A gather may need a service of this client.
-  for (auto& [request_id, service] : services_) {
-    SetTimer(request_id, service.timeout, kNever);
+  for (auto position = services_.begin(); position != services_.end();) {
+    auto& [request_id, service] = *position;
+    const uint64_t next_id = request_id + 1;
     // The same incarnation knows whether the newer registration has ended since.
     if (!has_restarted) service.newer_access_list.reset();
     std::get<ServeRequest>(service.request).newer_access_list = service.newer_access_list;
-    if (!service.is_retired) transport_.SendRequest(request_id, service.request);
+    SendService(position);
+    position = services_.lower_bound(next_id);
   }
-  for (const auto& [request_id, gather] : gathers_) {
-    uint32_t& min_reply_count = std::get<GatherRequest>(gather->request).min_reply_count;
-    if (min_reply_count != 0) min_reply_count = gather->view.GetRepeatedReplyCount();
-    transport_.SendRequest(request_id, gather->request);
+  for (auto position = gathers_.begin(); position != gathers_.end();) {
+    const uint64_t next_id = position->first + 1;
+    Gather& gather = *position->second;
+    uint32_t& min_reply_count = std::get<GatherRequest>(gather.request).min_reply_count;
+    if (min_reply_count != 0) min_reply_count = gather.view.GetRepeatedReplyCount();
+    SendGather(position);
+    position = gathers_.lower_bound(next_id);
   }
 }
 
-// A daemon of 0.6.0 closes the connection at a registration that it cannot decode, and would do so
-// at each repetition.
-void GatherSession::FailRefusedServices() {
-  constexpr int kMaxDisconnectCount = 3;
-  for (auto position = services_.begin(); position != services_.end();) {
-    const auto& [request_id, service] = *position;
-    const uint64_t next_id = request_id + 1;
-    const auto& request = std::get<ServeRequest>(service.request);
-    if (request.has_own_queue && service.unanswered_disconnect_count >= kMaxDisconnectCount) {
-      FinishService(position, MakeError(ErrorCode::kInvalidArgument,
-                                        "coflowd has closed the connection {} times at the "
-                                        "registration of {:?}; shard_ids and version need 0.7.0",
-                                        kMaxDisconnectCount, request.service)
-                                  .value());
-    }
-    position = services_.lower_bound(next_id);
+Result<> GatherSession::CheckSupport(const ClientRequest& request) const {
+  if (supports_shard_ids_ || !NeedsShardIdSupport(request)) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "a version, a gather by shard id and a registration of shard_ids need coflowd 0.7.0 "
+      "or later, but this host runs 0.6.0 or earlier");
+}
+
+void GatherSession::SendGather(GatherMap::iterator position) {
+  const ClientRequest& request = position->second->request;
+  if (supports_shard_ids_) return transport_.SendRequest(position->first, request);
+  if (auto supported = CheckSupport(request); !supported)
+    return FinishGather(position, std::move(supported.error()));
+  // Such a daemon uses only the registrations without a version in any case.
+  GatherRequest copy = std::get<GatherRequest>(request);
+  copy.tree_version = {};
+  transport_.SendRequest(position->first, std::move(copy));
+}
+
+// A service that has been registered waits for a daemon that can take it again.
+void GatherSession::SendService(ServiceMap::iterator position) {
+  auto& [request_id, service] = *position;
+  SetTimer(request_id, service.timeout, kNever);
+  if (!is_connected_ || service.is_retired) return;
+  if (auto supported = CheckSupport(service.request)) {
+    transport_.SendRequest(request_id, service.request);
+  } else if (!service.was_registered) {
+    FinishService(position, std::move(supported.error()));
   }
 }
 
@@ -109,7 +132,6 @@ void GatherSession::HandleDisconnect(Time now) {
     if (service.was_registered || service.has_had_call)
       deliveries_.push_back({service.handler, CallCancelled{kAllCalls}});
     if (service.was_registered) continue;
-    service.unanswered_disconnect_count += !service.has_had_call;
     SetTimer(request_id, service.timeout, now + reconnect_timeout_);
   }
 }
@@ -202,13 +224,11 @@ void GatherSession::HandleGatherTimeout(Time now, GatherMap::iterator position) 
 }
 
 void GatherSession::HandleServiceTimeout(ServiceMap::iterator position) {
-  auto& [request_id, service] = *position;
-  if (!service.was_registered) {
+  if (!position->second.was_registered) {
     return FinishService(position,
                          MakeUnreachableError(ErrorCode::kUnavailable, reconnect_timeout_));
   }
-  SetTimer(request_id, service.timeout, kNever);
-  if (is_connected_ && !service.is_retired) transport_.SendRequest(request_id, service.request);
+  SendService(position);
 }
 
 void GatherSession::EndGather(Time now, GatherMap::iterator position, MissReason reason) {

@@ -17,6 +17,9 @@
 
 namespace coflow {
 
+// A daemon of 0.6.0 cannot decode such a request, and would close the connection.
+bool NeedsShardIdSupport(const ClientRequest& request);
+
 class GatherSession {
  public:
   // The references must outlive the session, which appends to `deliveries`.
@@ -31,8 +34,11 @@ class GatherSession {
   void Retire(uint64_t request_id);
   // The node has accepted `request`, so renewals of its registration must include it.
   void RecordUpdate(const ServiceUpdateRequest& request);
+  // Fails if the daemon of the current connection cannot take `request`.
+  [[nodiscard]] Result<> CheckSupport(const ClientRequest& request) const;
   // The remaining methods are those of ClientSession.
   void Stop(Time now, uint64_t request_id);
+  void SetShardIdSupport(bool is_supported) { supports_shard_ids_ = is_supported; }
   void HandleConnect(BootId daemon_boot_id);
   void HandleDisconnect(Time now);
   void HandleReply(Time now, uint64_t request_id, NodeReply reply);
@@ -69,7 +75,6 @@ class GatherSession {
     ReplyHandler handler;
     bool was_registered = false;
     bool has_had_call = false;
-    int unanswered_disconnect_count = 0;
     bool is_retired = false;  // It is not renewed.
     // Before the first registration, when it fails; later, when a refused renewal is repeated.
     Time timeout = kNever;
@@ -81,7 +86,9 @@ class GatherSession {
 
   void HandleProgress(Time now, GatherMap::iterator position, GatherProgress progress);
   void HandleServiceReply(Time now, ServiceMap::iterator position, NodeReply reply);
-  void FailRefusedServices();
+  // These two may finish the request.
+  void SendGather(GatherMap::iterator position);
+  void SendService(ServiceMap::iterator position);
   void HandleGatherTimeout(Time now, GatherMap::iterator position);
   void HandleServiceTimeout(ServiceMap::iterator position);
   void EndGather(Time now, GatherMap::iterator position, MissReason reason);
@@ -94,6 +101,7 @@ class GatherSession {
   std::vector<Delivery>& deliveries_;
   BootId daemon_boot_id_ = 0;  // Of the last connection.
   bool is_connected_ = false;
+  bool supports_shard_ids_ = true;
   bool is_node_restarting_ = false;  // From its announcement to the next connection.
   GatherMap gathers_;
   ServiceMap services_;

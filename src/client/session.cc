@@ -125,6 +125,8 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
     return;
   }
   if (entry.is_deferred) return;
+  if (auto supported = gathers_.CheckSupport(entry.request); !supported)
+    return Finish(requests_.find(request_id), std::move(supported.error()));
   if (entry.watch && is_lead) {
     StartGuardTimer(request_id, entry);
   } else if (is_lead_host) {
@@ -157,6 +159,10 @@ void ClientSession::HandleConnect(Time /*now*/) {
       SendPendingRelease(release->spec);
     }
     if (entry.is_deferred) continue;
+    if (auto supported = gathers_.CheckSupport(entry.request); !supported) {
+      Finish(requests_.find(request_id), std::move(supported.error()));
+      continue;
+    }
     entry.was_sent = true;
     transport_.SendRequest(request_id, entry.request);
   }

@@ -66,6 +66,8 @@ class ClientSession {
   // Call before each HandleConnect. The rank of another incarnation's spec can be on the clock
   // from before a reboot, so a watcher of that spec gets at_risk at once.
   void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }
+  // Call before HandleConnect; see NeedsShardIdSupport.
+  void SetShardIdSupport(bool is_supported) { gathers_.SetShardIdSupport(is_supported); }
   // See LeadIdentity::clock_offset.
   void SetNodeClockOffset(Duration offset) { node_clock_offset_ = offset; }
   // Sends every unfinished request but the deferred ones, in the order of Submit.

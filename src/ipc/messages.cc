@@ -186,8 +186,14 @@ Result<> DecodeClientHello(const Frame& frame) {
 
 void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity) {
   auto offset_ns = static_cast<uint64_t>(identity.clock_offset.count());
-  writer.BeginFrame(FrameType::kHello)(kProtocolVersion, identity.host, identity.boot_id,
-                                       identity.owner_uid, Fixed64{offset_ns});
+  Encoder encoder = writer.BeginFrame(FrameType::kHello);
+  if (identity.supports_shard_ids) {
+    static_assert(kProtocolVersion < 0x80);
+    encoder.PutRaw(std::array{std::byte{kProtocolVersion | 0x80}, std::byte{0}});
+  } else {
+    encoder(kProtocolVersion);
+  }
+  encoder(identity.host, identity.boot_id, identity.owner_uid, Fixed64{offset_ns});
   writer.EndFrame();
 }
 
@@ -198,7 +204,7 @@ Result<LeadIdentity> DecodeDaemonHello(const Frame& frame) {
   }
   Decoder decoder(frame.body);
   if (auto valid = DecodeVersion(decoder); !valid) return tl::unexpected(valid.error());
-  LeadIdentity identity;
+  LeadIdentity identity{.supports_shard_ids = decoder.GetRemainingSize() + 1 < frame.body.size()};
   uint64_t offset_ns = 0;
   decoder(identity.host, identity.boot_id, identity.owner_uid, Fixed64{offset_ns});
   const Result<Duration> own_offset = ReadTimeNamespaceOffset();

@@ -11,7 +11,8 @@ namespace coflow::ipc {
 inline constexpr uint32_t kProtocolVersion = 3;
 
 // Each side's first frame starts with kProtocolVersion. The daemon's adds the caller's identity,
-// and the offset of its time namespace.
+// and the offset of its time namespace. A client of 0.6.0 refuses any further field, so a daemon
+// shows `supports_shard_ids` by encoding kProtocolVersion in two bytes.
 void WriteClientHello(FrameWriter& writer);
 Result<> DecodeClientHello(const Frame& frame);
 // `identity.clock_offset` is the daemon's ReadTimeNamespaceOffset.

@@ -204,8 +204,8 @@ void ClientServer::AddConnection(ipc::Descriptor socket) {
   connection.socket = std::make_shared<ipc::Descriptor>(std::move(socket));
   connection.epoll_events = EPOLLIN;
   ++connection.usage->connection_count;
-  ipc::WriteDaemonHello(connection.output.writer,
-                        {options_.host, options_.boot_id, *uid, *clock_offset_});
+  ipc::WriteDaemonHello(connection.output.writer, {options_.host, options_.boot_id, *uid,
+                                                   *clock_offset_, /*supports_shard_ids=*/true});
   MarkDirty(connection);
 }
 

@@ -151,16 +151,26 @@ TEST_F(GatherSessionTest, RenewsAServiceAfterAnyOutageUntilTheNodeAccepts) {
   EXPECT_EQ(std::get<ServiceCall>(replies_[2].second).call_id, 5);
 }
 
-TEST_F(GatherSessionTest, ShardIdsFailAtADaemonThatKeepsClosingTheConnection) {
-  Submit(ServeRequest{"search", {.shard_ids = {1}}});
-  for (int count = 0; count < 10; ++count) {
-    session_.HandleDisconnect(now_);
-    session_.HandleConnect(now_);
-  }
+TEST_F(GatherSessionTest, ADaemonWithoutShardIdsGetsNoRequestThatNeedsThem) {
+  const auto submit_all = [this] {
+    Submit(ServeRequest{"search", {.shard_ids = {1}}});
+    Submit(ServiceUpdateRequest{});
+    Submit(GatherRequest{.deadline = kDeadline, .timeout = 100ms, .shard_ids = {1}});
+  };
+  session_.HandleReply(now_, kRestartNoticeId, Done{});
+  session_.HandleDisconnect(now_);
+  submit_all();
+  session_.SetShardIdSupport(false);
+  session_.HandleConnect(now_);
+  submit_all();
+  StartGather();
   AdvanceTo(now_ + 1ms);
-  EXPECT_EQ(sent_.size(), 3);
-  ASSERT_EQ(replies_.size(), 1);
-  EXPECT_EQ(std::get<Error>(replies_[0].second).code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(sent_.size(), 1);
+  ASSERT_EQ(replies_.size(), 6);
+  for (const auto& [time, reply] : replies_) {
+    EXPECT_EQ(std::get<Error>(reply).code, ErrorCode::kInvalidArgument);
+    EXPECT_NE(std::get<Error>(reply).message.find("0.7.0"), std::string::npos);
+  }
 }
 
 TEST_F(GatherSessionTest, AFirstRegistrationFailsAfterTheReconnectTimeout) {

@@ -55,7 +55,8 @@ TEST_F(StandbyNotifierTest, DeliversAVersionThatComesWithoutResults) {
     if (const auto& versions = std::get<GatherProgress>(reply).versions)
       version = versions->tree_version.GetVersion();
   };
-  notifier_.WrapHandler(Clock::now(), 1h, Clock::now() + 1h, NoticeMode::kSerialized, handler);
+  notifier_.StartTimer(
+      notifier_.WrapHandler(Clock::now(), 1h, Clock::now() + 1h, NoticeMode::kSerialized, handler));
   handler(GatherProgress{.update = GatherUpdate{.status = Status::kDemoted},
                          .versions = GatherVersions{"v1", TreeVersion("v1")}});
   EXPECT_EQ(version, "v1");

@@ -238,6 +238,19 @@ TEST(ReleasedMessagesTest, ClientHandshake) {
       });
 }
 
+// To a client of 0.6.0, the two bytes are the same number.
+TEST(ReleasedMessagesTest, DaemonWithShardIdsPadsItsProtocolVersion) {
+  ExpectStream(
+      [](auto& writer) {
+        ipc::WriteDaemonHello(writer, {300, kNonce, 1000, {}, /*supports_shard_ids=*/true});
+      },
+      "17000000018300ac02a8ce98a9c2e4889121e8070000000000000000",
+      [](ipc::Frame& frame, ipc::FrameWriter& writer) {
+        return ipc::DecodeDaemonHello(frame).map(
+            [&](const LeadIdentity& identity) { ipc::WriteDaemonHello(writer, identity); });
+      });
+}
+
 TEST(ReleasedMessagesTest, ClientRequests) {
   ExpectRequest(OpenRequest{.spec = kSpec, .flows = {{3, 6, 7}, {4}}, .watch = true},
                 "2b00000002c80100e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504010102030607"

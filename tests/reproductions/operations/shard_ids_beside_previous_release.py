@@ -118,11 +118,20 @@ def check_trees(cluster) -> str | None:
 def check_old_daemon(cluster) -> str | None:
     import coflow
 
-    try:
-        cluster.get_client(OLD_HOSTS[0]).serve("other", bytes, shard_ids=[1])
-    except coflow.CoflowError as error:
-        return None if "0.7.0" in str(error) else f"shard ids at a daemon of 0.6.0: {error}"
-    return "a daemon of 0.6.0 has accepted shard ids"
+    client = cluster.get_client(OLD_HOSTS[0])
+    for name, call in {
+        "a registration of shard ids": lambda: client.serve("other", bytes, shard_ids=[1]),
+        "a gather by id": lambda: list(client.gather("other", shard_ids=[1], timeout=5)),
+        "a version": lambda: list(client.gather("other", shards=[0], version="v1", timeout=5)),
+    }.items():
+        try:
+            call()
+        except coflow.CoflowError as error:
+            if "0.7.0" in str(error):
+                continue
+            return f"{name} at a daemon of 0.6.0: {error}"
+        return f"a daemon of 0.6.0 has not refused {name}"
+    return None
 
 
 def run(cluster, options) -> str | None:
