@@ -208,6 +208,8 @@ void DatagramSender::RecordDrop(const Message& message, int error) {
                            : error == EMSGSIZE ? oversize_count_
                                                : error_count_;
   counter.Add(message.GetDatagramCount());
+  // The host's name is still being resolved, and the resolver logs a failure.
+  if (message.route.address.GetPort() == 0) return;
   auto is_logged = logged_errors_[error % logged_errors_.size()];
   if (is_logged) return;
   is_logged = true;
