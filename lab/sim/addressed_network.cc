@@ -35,7 +35,6 @@ void Machine::StartNode(HostId host, bool is_joiner) {
     options.boot_id = options.get_verified_boot_id(host);
   }
   host_ = host;
-  is_joiner_ = is_joiner;
   boot_id_ = options.boot_id;
   replies_.clear();
   answers_.clear();
@@ -46,7 +45,10 @@ void Machine::StartNode(HostId host, bool is_joiner) {
   alarm_.Set(network_.GetTime());
 }
 
-void Machine::StartListed() { StartNode(static_cast<HostId>(index_), /*is_joiner=*/false); }
+void Machine::StartListed() {
+  addresses_ = PeerAddresses(network_.options.listed_count);
+  StartNode(static_cast<HostId>(index_), /*is_joiner=*/false);
+}
 
 void Machine::Join(Machine* seed, std::optional<HostId> host) {
   if (!host && seed != nullptr) host = seed->node_->OfferId(network_.GetTime(), GetAddress(), 0);
@@ -64,7 +66,7 @@ void Machine::ContactSeed(const Machine& seed) {
 void Machine::Kill() {
   node_.reset();
   is_paused_ = false;
-  addresses_.clear();
+  addresses_ = PeerAddresses();
   next_sequences_.clear();
   socket_buffer_.clear();
 }
@@ -121,30 +123,6 @@ std::vector<ListedHost> Machine::ListHosts() const {
   return hosts;
 }
 
-Machine::PeerAddress& Machine::GetPeerAddress(HostId peer) {
-  PeerAddress& address = addresses_[peer];
-  if (!address.configured && !is_joiner_ && network_.membership_->Contains(peer))
-    address = {peer, peer};
-  return address;
-}
-
-bool Machine::RefreshAddress(HostId peer) {
-  const PeerAddress& address = GetPeerAddress(peer);
-  return address.configured && address.configured != address.current;
-}
-
-void Machine::RestoreConfiguredAddress(HostId peer) {
-  PeerAddress& address = GetPeerAddress(peer);
-  if (address.configured) address.current = address.configured;
-}
-
-void Machine::SetPeerAddress(HostId peer, std::string_view address) {
-  const size_t index = std::strtoul(std::string(address).c_str(), nullptr, 10);
-  auto& [configured, current] = addresses_[peer];
-  if (!current || (configured && configured != index)) current = index;
-  configured = index;
-}
-
 void Machine::SendDatagram(HostId peer, Bytes plaintext) {
   CopyBytes(plaintext, ReserveDatagram().data());
   CommitDatagram({.peer = peer}, plaintext.size());
@@ -154,10 +132,7 @@ MutableBytes Machine::ReserveDatagram() { return network_.reserved_; }
 
 void Machine::CommitDatagram(const DatagramHeader& header, size_t size) {
   ++sent_count_;
-  const PeerAddress& address = GetPeerAddress(header.peer);
-  const std::optional<size_t> index = header.to_source_address       ? source_index_
-                                      : header.to_configured_address ? address.configured
-                                                                     : address.current;
+  const std::optional<size_t> index = addresses_.FindDestination(header);
   const auto begin = network_.reserved_.begin();
   Datagram datagram{index_,
                     header.peer,
@@ -186,7 +161,7 @@ void Machine::Receive(Datagram datagram) {
       socket_buffer_.push_back(std::move(datagram));
     return;
   }
-  source_index_ = datagram.source_index;
+  addresses_.SetSource(datagram.source_index);
   node_->HandleDatagram(network_.GetTime(), datagram.origin, datagram.plaintext);
   alarm_.Set(network_.GetTime());
   if (network_.on_datagram) network_.on_datagram(*this, datagram.plaintext);

@@ -1,6 +1,6 @@
 // Real nodes without disks, on a network with addresses and a fixed delay. Unlike SimulatedCluster
-// it models no ports or CPUs, and a machine's host id can change or equal another's. It suits the
-// directory and joiners.
+// it models no ports, CPUs or jobs, and a test decides when and how each machine joins. It suits
+// the directory.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,6 +10,7 @@
 
 #include "core/node.h"
 #include "sim/event_queue.h"
+#include "sim/peer_addresses.h"
 
 namespace coflow {
 
@@ -45,7 +46,7 @@ class Machine final : private Environment {
   [[nodiscard]] bool IsRunning() const { return node_ != nullptr; }
   [[nodiscard]] size_t GetIndex() const { return index_; }
   [[nodiscard]] HostId GetHostId() const { return host_; }
-  [[nodiscard]] std::string GetAddress() const { return std::to_string(index_) + ":7400"; }
+  [[nodiscard]] std::string GetAddress() const { return FormatMachineAddress(index_); }
   [[nodiscard]] uint64_t GetSentCount() const { return sent_count_; }
   [[nodiscard]] uint64_t GetConflictCount() const { return conflict_count_; }
   [[nodiscard]] const Node& GetNode() const { return *node_; }
@@ -60,22 +61,18 @@ class Machine final : private Environment {
     DatagramOrigin origin;
     std::vector<std::byte> plaintext;
   };
-  // As in UdpLink.
-  struct PeerAddress {
-    std::optional<size_t> configured;
-    std::optional<size_t> current;
-  };
 
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
-  void AdoptSourceAddress(HostId peer) override { GetPeerAddress(peer).current = source_index_; }
-  bool RefreshAddress(HostId peer) override;
-  void RestoreConfiguredAddress(HostId peer) override;
-  void SetPeerAddress(HostId peer, std::string_view address) override;
+  void AdoptSourceAddress(HostId peer) override { addresses_.AdoptSourceAddress(peer); }
+  bool RefreshAddress(HostId peer) override { return addresses_.RefreshAddress(peer); }
+  void RestoreConfiguredAddress(HostId peer) override { addresses_.RestoreConfiguredAddress(peer); }
+  void SetPeerAddress(HostId peer, std::string_view address) override {
+    addresses_.SetPeerAddress(peer, address);
+  }
   void ReportIdConflict(std::string_view address) override;
   void SendReply(RequestHandle handle, NodeReply reply) override;
 
-  PeerAddress& GetPeerAddress(HostId peer);
   void StartNode(HostId host, bool is_joiner);
   void TakeAnotherId();
   void Receive(Datagram datagram);
@@ -85,15 +82,13 @@ class Machine final : private Environment {
   size_t index_;
   HostId host_ = kUnknownHost;
   BootId boot_id_ = 0;
-  bool is_joiner_ = false;
   bool is_paused_ = false;
   uint64_t sent_count_ = 0;
   uint64_t conflict_count_ = 0;
   uint64_t last_request_id_ = 0;
-  size_t source_index_ = 0;  // Of the datagram being handled.
   std::optional<ServeRequest> registration_;
   uint64_t registration_id_ = 0;
-  absl::flat_hash_map<HostId, PeerAddress> addresses_;
+  PeerAddresses addresses_;
   absl::flat_hash_map<HostId, uint64_t> next_sequences_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Replies>> replies_;
   std::vector<AnswerRequest> answers_;

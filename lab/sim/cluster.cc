@@ -20,8 +20,11 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
     : options_(std::move(options)),
       shard_count_(shard.count),
       fabric_(queue_, options_.host_count, options_.fabric, options_.seed, shard) {
-  SetMembership({.link_mbps = std::vector(options_.host_count, options_.fabric.link_mbps),
-                 .domains = FailureDomains(options_.labels)});
+  const size_t listed_count = options_.host_count - options_.joiner_count;
+  std::vector<HostLabels> labels = options_.labels;
+  labels.resize(std::min(labels.size(), listed_count));
+  SetMembership({.link_mbps = std::vector(listed_count, options_.fabric.link_mbps),
+                 .domains = FailureDomains(labels)});
   options_.node.allow_single_copy |= options_.host_count == 1;  // As `coflow cluster up` does.
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;

@@ -21,6 +21,9 @@ enum class StoreKind : uint8_t {
 
 struct SimulatedClusterOptions {
   size_t host_count = 4;
+  // The last this many hosts are in no cluster file, and join through hosts 0 and 1. They need
+  // StoreKind::kNone. All hosts then start without their handshakes.
+  size_t joiner_count = 0;
   uint64_t seed = 1;
   // Changes the nodes' first boot ids, and so their random choices, but no other part of the model.
   uint64_t random_stream = 0;

@@ -44,6 +44,9 @@ struct ShardId {
 struct SimulatedDatagram {
   HostId source = 0;
   HostId destination = 0;
+  // The ids in the envelope. Only a cluster with joiners has others than the two above.
+  HostId source_id = 0;
+  HostId destination_id = 0;
   BootId boot_id = 0;  // 0: the datagram occupies the links, and the destination discards it.
   uint32_t sequence = 0;
   uint8_t queue = 0;

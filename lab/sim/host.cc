@@ -6,6 +6,7 @@
 #include "sim/timing_store.h"
 #include "store/directory_id.h"
 #include "wire/frame_codec.h"
+#include "wire/join_messages.h"
 
 namespace coflow {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration kMaxInitialClock = std::chrono::hours(24);
 
 // As in the daemon, timers run after this many datagrams.
 constexpr size_t kMaxBatchSize = 512;
+constexpr uint64_t kContestedIdCount = 3;
 
 uint64_t GetWireBytes(const SimulatedDatagram& datagram) {
   return datagram.size + kEnvelopeBytes + kFramingBytes;
@@ -158,6 +160,7 @@ void SimulatedHost::StartClient() {
 
 void SimulatedHost::ConnectClient() {
   if (!session_) return;
+  session_->SetHost(node_id_);
   session_->SetDaemonBootId(boot_id_);
   if (node_) session_->HandleConnect(GetLocalTime());
 }
@@ -212,13 +215,52 @@ void SimulatedHost::LosePower() {
 
 Result<> SimulatedHost::Start() {
   if (node_) return {};
+  if (options_.joiner_count > 0) addresses_.emplace(IsJoiner() ? 0 : membership_->link_mbps.size());
+  if (!IsJoiner()) return StartNode();
+  Join();
+  return {};
+}
+
+void SimulatedHost::Join() {
+  node_id_ = DrawRandom() % 2 == 0 ? kFirstJoinerId + DrawRandom() % kContestedIdCount
+                                   : ComputeJoinerId(FormatMachineAddress(id_), 0);
+  COFLOW_CHECK(StartNode());
+  const auto first_seed = static_cast<HostId>(DrawRandom() % 2);
+  for (const HostId seed : {first_seed, static_cast<HostId>(1 - first_seed)}) {
+    SetPeerAddress(seed, FormatMachineAddress(seed));
+    node_->HandleSeed(GetLocalTime(), seed);
+  }
+}
+
+// As NodeRuntime::TakeAnotherId.
+void SimulatedHost::ReportIdConflict(std::string_view /*address*/) {
+  ++id_conflict_count_;
+  queue_.Schedule(queue_.GetTime(), [this, boot_id = boot_id_] {
+    if (!node_ || boot_id_ != boot_id) return;
+    const std::vector<HostId> contacts = node_->ListContacts();
+    node_id_ = *node_->OfferId(GetLocalTime(), FormatMachineAddress(id_), DrawRandom());
+    const bool was_paused = is_paused_;
+    AnnounceRestart();
+    Kill();
+    COFLOW_CHECK(StartNode());
+    is_paused_ = was_paused;
+    for (const HostId contact : contacts) node_->HandleSeed(GetLocalTime(), contact);
+  });
+}
+
+Result<> SimulatedHost::StartNode() {
   NodeOptions node_options = options_.node;
-  node_options.host = id_;
-  node_options.membership = membership_;
+  node_options.host = node_id_;
+  node_options.membership = IsJoiner() ? std::make_shared<Membership>() : membership_;
+  if (IsJoiner()) node_options.joiner_link_mbps = options_.fabric.link_mbps;
+  if (addresses_) {
+    node_options.identity.address = FormatMachineAddress(id_);
+    if (id_ < options_.labels.size()) node_options.identity.labels = options_.labels[id_];
+  }
   node_options.boot_id = DrawRandom() | 1;
   node_options.clock_id = clock_id_;
   node_options.start_unix_seconds = queue_.GetTime().time_since_epoch() / std::chrono::seconds(1);
-  if (boot_id_ == 0) {
+  if (boot_id_ == 0 && !addresses_) {
     node_options.get_verified_boot_id = [seed = options_.seed,
                                          stream = options_.random_stream](HostId host) {
       return HashValues(seed, host, 2 + (stream << 32)) | 1;  // In stream 0, its second DrawRandom.
@@ -402,7 +444,9 @@ void SimulatedHost::RunDaemon() {
       stamp_decoder_.DecodeReceived(queue_.GetTime(), ConvertQueueToDscp(datagram->queue),
                                     datagram->GetPlaintext());
     node_->NoteSocketDelay(now, queue_.GetTime() - datagram->arrival_time);
-    node_->HandleDatagram(now, {datagram->source, datagram->boot_id, datagram->sequence},
+    if (addresses_) addresses_->SetSource(datagram->source);
+    const HostId source_id = addresses_ ? datagram->source_id : datagram->source;
+    node_->HandleDatagram(now, {source_id, datagram->boot_id, datagram->sequence},
                           datagram->GetPlaintext());
     fabric_.Free(datagram);
   }
@@ -423,6 +467,8 @@ void SimulatedHost::RunClient() {
 }
 
 void SimulatedHost::Receive(SimulatedDatagram* datagram) {
+  // The envelope refuses a datagram that was sealed for another id.
+  if (addresses_ && datagram->destination_id != node_id_) return fabric_.Free(datagram);
   if (!node_ ||
       socket_buffer_bytes_ + GetWireBytes(*datagram) > options_.node.socket_buffer_bytes) {
     fabric_.GetCounters().socket_drops += node_ && !is_paused_;
@@ -441,9 +487,14 @@ MutableBytes SimulatedHost::ReserveDatagram() {
 }
 
 void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
+  const std::optional<size_t> destination =
+      addresses_ ? addresses_->FindDestination(header) : header.peer;
+  if (!destination) return;
   SimulatedDatagram* datagram = std::exchange(reserved_datagram_, nullptr);
   datagram->source = id_;
-  datagram->destination = header.peer;
+  datagram->destination = static_cast<HostId>(*destination);
+  datagram->source_id = node_id_;
+  datagram->destination_id = header.peer;
   datagram->boot_id = boot_id_;
   datagram->sequence = TakeSequence(header.peer);
   datagram->queue = header.queue;

@@ -8,6 +8,7 @@
 #include "harness/faults.h"
 #include "harness/random.h"
 #include "sim/cluster_options.h"
+#include "sim/peer_addresses.h"
 #include "store/memory_file_system.h"
 
 namespace coflow {
@@ -95,6 +96,10 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   [[nodiscard]] const Membership& GetMembership() const { return *membership_; }
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   [[nodiscard]] bool IsClientRunning() const { return session_ != nullptr; }
+  [[nodiscard]] bool IsJoiner() const { return id_ >= options_.host_count - options_.joiner_count; }
+  // A joiner's differs from its index in the cluster, and can change.
+  [[nodiscard]] HostId GetNodeId() const { return node_id_; }
+  [[nodiscard]] uint64_t GetIdConflictCount() const { return id_conflict_count_; }
   [[nodiscard]] BootId GetBootId() const { return boot_id_; }
   // The sequence number for this host's next datagram to `destination`.
   uint32_t TakeSequence(HostId destination) { return next_sequences_[destination]++; }
@@ -134,7 +139,19 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
-  void AdoptSourceAddress(HostId /*peer*/) override {}
+  void AdoptSourceAddress(HostId peer) override {
+    if (addresses_) addresses_->AdoptSourceAddress(peer);
+  }
+  bool RefreshAddress(HostId peer) override {
+    return addresses_ && addresses_->RefreshAddress(peer);
+  }
+  void RestoreConfiguredAddress(HostId peer) override {
+    if (addresses_) addresses_->RestoreConfiguredAddress(peer);
+  }
+  void SetPeerAddress(HostId peer, std::string_view address) override {
+    if (addresses_) addresses_->SetPeerAddress(peer, address);
+  }
+  void ReportIdConflict(std::string_view address) override;
   void SendReply(RequestHandle handle, NodeReply reply) override;
   void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override;
   void LogWarning(std::string_view message) override;
@@ -146,6 +163,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   // Replaces the host's cluster file, and reloads it if the daemon runs.
   void SetMembership(std::shared_ptr<const Membership> membership);
+  Result<> StartNode();
+  // Half of the joiners take one of a few ids, as if several seeds had offered it at once.
+  void Join();
   uint64_t DrawRandom();
   static Time ComputeFirstClockTime(uint64_t seed, HostId host);
   void ResetClock();
@@ -160,6 +180,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void RunClient();
 
   HostId id_;
+  HostId node_id_ = id_;
+  uint64_t id_conflict_count_ = 0;
+  std::optional<PeerAddresses> addresses_;  // Only in a cluster with joiners.
   const SimulatedClusterOptions& options_;
   std::shared_ptr<const Membership> membership_ = options_.node.membership;
   StoreKind store_kind_ = options_.store_kind;

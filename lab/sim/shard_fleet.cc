@@ -95,6 +95,7 @@ void ShardFleet::HandleCall(const Process& process, const ServiceCall& call) {
     violations_.Add("shards/wrong-process",
                     fmt::format("a process on host {} got a call for {}", process.host, text));
   }
+  text = fmt::format("{}:{}", call.coflow_id, text);
   text.append(sampler_.DrawIndex(max_padding_ + 1), ' ');
   const Duration handler_time(sampler_.DrawIndex(kMaxShardHandlerTime.count()));
   cluster_.GetQueue().Schedule(

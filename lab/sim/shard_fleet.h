@@ -18,8 +18,9 @@ class ShardFleet final : public SimulatedJob {
  public:
   static constexpr const char* kService = "search";
 
-  // Starts the first version. A reply is "SHARD_ID@VERSION" and up to `max_padding` spaces. A call
-  // for a shard or a version that its process does not have is added to `violations`.
+  // Starts the first version. A reply is "COFLOW_ID:SHARD_ID@VERSION" and up to `max_padding`
+  // spaces. A call for a shard or a version that its process does not have is added to
+  // `violations`.
   ShardFleet(SimulatedCluster& cluster, std::vector<uint64_t> shard_ids, size_t max_padding,
              Violations& violations);
   ShardFleet(const ShardFleet&) = delete;

@@ -20,6 +20,7 @@ constexpr Duration kShardQueryInterval = 20ms;
 constexpr Duration kShardQueryTimeout = 200ms;
 // From the last fault and the last change until every query must succeed again.
 constexpr Duration kShardRecoveryTime = 5s;
+constexpr Duration kRecordExpiryTime = 10s;
 constexpr int kRecoveryQueryCount = 20;
 
 SimulatedClusterOptions DrawShardCluster(uint64_t seed, Sampler& sampler) {
@@ -35,6 +36,7 @@ SimulatedClusterOptions DrawShardCluster(uint64_t seed, Sampler& sampler) {
     for (size_t host = 0; host < options.host_count; ++host)
       options.labels.push_back({.zone = fmt::format("zone{}", host % 3)});
   }
+  if (seed % 8 < 4) options.joiner_count = 2 + sampler.DrawIndex(options.host_count - 3);
   return options;
 }
 
@@ -80,13 +82,20 @@ class ShardRun final : private SimulatedJob, private EventSink {
     replay_share_ = faults.empty() ? 0 : sampler_.DrawLogUniform(0.001, 0.1);
     fleet_.StartChanges(cluster_.GetTime() + kShardQueryPeriod);
     RunQueries(kShardQueryPeriod / kShardQueryInterval, /*must_succeed=*/faults.empty(),
-               /*changes_tree_versions=*/true);
+               /*runs_trees=*/true);
     trees_.SettleVersions();
     replay_share_ = 0;
     cluster_.RunUntil([&] { return !fleet_.IsChanging(); }, 10min);
     cluster_.RunFor(kShardRecoveryTime);
-    RunQueries(kRecoveryQueryCount, /*must_succeed=*/true, /*changes_tree_versions=*/false);
+    RunQueries(kRecoveryQueryCount, /*must_succeed=*/true, /*runs_trees=*/false);
+    // A joiner that has restarted with another id leaves a record, whose versions still count.
+    if (cluster_.GetOptions().joiner_count > 0) cluster_.RunFor(kRecordExpiryTime);
+    for (int count = 0; count < kRecoveryQueryCount; count += 2) {
+      trees_.StartQuery(/*must_succeed=*/true);
+      cluster_.RunFor(2 * kShardQueryInterval);
+    }
     cluster_.RunFor(3 * kShardQueryTimeout);
+    CheckJoinerIds();
     if (const uint64_t count = cluster_.SumMetrics().running_gathers; count != 0)
       report_.violations.Add("leak", fmt::format("{} gathers have not ended", count));
     const FabricCounters& counters = cluster_.GetFabric().GetCounters();
@@ -128,16 +137,38 @@ class ShardRun final : private SimulatedJob, private EventSink {
                   .duration = Duration(std::llround(sampler_.DrawLogUniform(1e6, 3e9))),
                   .hosts = {DrawHost()},
                   .intensity = sampler_.DrawLogUniform(0.01, 0.5)};
+      // Joiners that start together can pick the same id.
+      if (fault.kind == kKill && sampler_.DrawIndex(4) == 0) AddJoiners(fault.hosts);
       fault.start = cluster_.GetTime().time_since_epoch() +
                     Duration(sampler_.DrawIndex((kShardQueryPeriod - fault.duration).count()));
       const auto conflicts = [&](const Fault& other) {
         return fault.start <= other.start + other.duration &&
                other.start <= fault.start + fault.duration &&
-               (other.hosts == fault.hosts || (IsPartition(fault.kind) && IsPartition(other.kind)));
+               (std::ranges::find_first_of(other.hosts, fault.hosts) != other.hosts.end() ||
+                (IsPartition(fault.kind) && IsPartition(other.kind)));
       };
       if (std::ranges::none_of(faults, conflicts)) faults.push_back(fault);
     }
     return faults;
+  }
+
+  void AddJoiners(std::vector<HostId>& hosts) {
+    for (HostId host = 0; host < cluster_.GetOptions().host_count; ++host) {
+      if (host != hosts.front() && cluster_.GetHost(host).IsJoiner() && sampler_.DrawIndex(3) != 0)
+        hosts.push_back(host);
+    }
+  }
+
+  void CheckJoinerIds() {
+    std::set<HostId> ids;
+    uint64_t conflict_count = 0;
+    for (HostId index = 0; index < cluster_.GetOptions().host_count; ++index) {
+      const SimulatedHost& host = cluster_.GetHost(index);
+      conflict_count += host.GetIdConflictCount();
+      if (!ids.insert(host.GetNodeId()).second)
+        AddViolation("progress", fmt::format("two joiners still have id {}", host.GetNodeId()));
+    }
+    Log(fmt::format("joiners have given up {} ids", conflict_count));
   }
 
   [[nodiscard]] std::vector<uint64_t> ListPartition(uint64_t partition) const {
@@ -166,21 +197,24 @@ class ShardRun final : private SimulatedJob, private EventSink {
   void Aggregate(HostId id, const ServiceCall& call) {
     SimulatedHost& host = cluster_.GetHost(id);
     GatherRequest request{.service = ShardFleet::kService,
+                          .id = call.coflow_id,
                           .timeout = (call.deadline - host.GetLocalTime()) * 9 / 10,
                           .requests = {call.payload},
                           .shard_ids = ListPartition(call.shard_id.value_or(0))};
-    if (request.timeout <= Duration::zero()) return AnswerWithText(host, call, "");
+    if (request.timeout <= Duration::zero())
+      return AnswerWithText(host, call, fmt::format("{}:", call.coflow_id));
     InheritPriority(call, request);
     StartGather(id, std::move(request), [&host, call](const GatherResult& result) {
-      AnswerWithText(host, call, fmt::format("{}", fmt::join(result.entries, ",")));
+      AnswerWithText(host, call,
+                     fmt::format("{}:{}", call.coflow_id, fmt::join(result.entries, ",")));
     });
   }
 
-  void RunQueries(int count, bool must_succeed, bool changes_tree_versions) {
+  void RunQueries(int count, bool must_succeed, bool runs_trees) {
     for (; count > 0; --count) {
       StartQuery(DrawHost(), must_succeed);
-      if (changes_tree_versions && count % 4 == 0) trees_.ChangeVersion();
-      if (count % 2 == 0) trees_.StartQuery(/*must_succeed=*/!changes_tree_versions);
+      if (runs_trees && count % 4 == 0) trees_.ChangeVersion();
+      if (runs_trees && count % 2 == 0) trees_.StartQuery(/*must_succeed=*/false);
       cluster_.RunFor(kShardQueryInterval);
     }
   }
@@ -251,7 +285,11 @@ class ShardRun final : private SimulatedJob, private EventSink {
     const uint64_t id = request.shard_ids[shard.shard_index];
     const std::vector<uint64_t> expected_ids =
         request.service == kAggregatorService ? ListPartition(id) : std::vector{id};
-    const std::string text(GetReplyText(shard));
+    std::string text(GetReplyText(shard));
+    if (std::stoull(text) != request.id)
+      AddViolation("shards/wrong-query",
+                   fmt::format("query {} has the reply {}", request.id, text));
+    text.erase(0, text.find(':') + 1);
     for (const absl::string_view entry : absl::StrSplit(text, ',', absl::SkipEmpty())) {
       const std::string& added = result.entries.emplace_back(entry);
       if (std::ranges::count(expected_ids, std::stoull(added)) == 0) {

@@ -92,8 +92,8 @@ GatherRequest VersionTreeJob::DrawRequest(uint8_t depth, size_t service) {
   const bool can_use_hosts = !is_settled_ || processes_[2 * service + 1].version.empty();
   if (can_use_hosts && sampler_.DrawIndex(3) == 0) {
     payload = EncodeRequestHeader({}, std::exchange(request.shard_ids, {}));
-    const HostId first = processes_[2 * service].host;
-    const HostId second = processes_[2 * service + 1].host;
+    const HostId first = cluster_.GetHost(processes_[2 * service].host).GetNodeId();
+    const HostId second = cluster_.GetHost(processes_[2 * service + 1].host).GetNodeId();
     request.shards = {{first, second}, {second, first}};
   }
   payload.push_back(std::byte{depth});
