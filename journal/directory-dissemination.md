@@ -28,8 +28,40 @@ measured changes. *Restarts* is a deploy in which every host is a joiner and res
 
 (a) 700 hosts deploy in 21 s. The first 16 batches are not delayed, which adds 3 datagrams a second to these rows.
 
-The interval stays at 125 ms. With 200 ms the restarts would meet their budget, but the delay would be within 16% of its limit. With restarts, batches often fill two datagrams, so
-the bytes set the rate, and a longer interval gains little. A single change is not batched, and takes 1.8 ms.
+A single change is not batched, and takes 1.8 ms.
+
+## Silent successors
+
+Pushes had no acknowledgement, so a host whose four predecessors were dead got no change ([K1410](bugs/bug-1410-killed-joiners-stop-directory-changes.md)). Only the last of these options was built.
+
+| Option | Why not |
+|---|---|
+| Faster expiry, or tombstones through the seed | Changes are still lost until the suspicion, which needs seconds to be safe |
+| Some digests to random hosts | A repair takes seconds, and `UpdateService` returns sooner |
+| A host that refuses a call sends the shard's records | That host can be cut off too, and changes of versions would still be missed |
+| Two rings in both directions, whose pushes acknowledge each other | Paths are a quarter longer, and the echo that confirms a change would come at once |
+| **A Ping with a push, at most twice a second, and a substitute for a silent successor** | Chosen |
+
+A substitute gets the changes of the last second. From the second silent host on, eight more are probed at once for each. A successor is suspected after 4 s, and only by a host that has heard another meanwhile, so a deaf host accuses no more than before.
+While a predecessor does not echo a change, `UpdateService` waits until the other hosts have had the time to find their substitutes.
+
+The Pongs cost datagrams, and the deploy with restarts was already above its 50. These are its datagrams a second a host, with seed 2:
+
+| Step | 700 hosts in 21 s | 2,000 hosts in 60 s |
+|---|---|---|
+| Before | 53.1 | 53.2 |
+| Substitutes | 80.6 | |
+| Pings only with a push, and batches at a fixed interval with a random phase, so that fewer need two datagrams | 70.4 | |
+| No parallel probes after a single silent host | | 58.0 |
+| A joiner's port probes go to hosts that it has met. Each other host cost a handshake, and three frames at a stop | | 50.9 |
+| **Batches every 150 ms** | | **45.7** |
+
+With seeds 2 to 4, the last row has a delay of 623 ms, and 742 ms at worst. The deploy without restarts takes 37.1 datagrams, with 440 ms and 601 ms.
+
+## Floods of updates
+
+Each `UpdateService` encoded and indexed the host's whole record. Now the changes within 10 ms of another share one version, and an update sorts and encodes only its own registration. Beside bursts of 500 updates of a registration with 7,000 ids,
+the slowest gather of another process took 174 to 193 ms before, and 10 to 14 ms after (processes on one machine, through `coflowd`, three alternating runs).
 
 ## Wrong guesses
 

@@ -92,9 +92,9 @@ These come from reading the code, and have no test yet.
 ## Shards and versions
 
 - Nested gathers choose among the versions with the most shards, so a new version with more shards [ignores its weight](tree-version.md#coverage) unless the aggregators have versions. Their least canary share is about 0.4%.
+- A later phase passes only the name of a version, so it can use the first version of a service that had none in the earlier phase.
+- A nested gather that runs on another node than its parent chooses no version, and does not report that, so its siblings can still choose one.
 - The gRPC bridge does not link a server's gathers to its call, so a middle tier must pass the version itself.
-- The `shards` campaign has no joiners. `JoinerFaultTest` covers joiners that pick one id, without versions or nested gathers.
-- At a daemon of 0.6.0, a gather by id ends with `kNodeLost`, and not with an error that names the release.
 
 ## Overload
 
@@ -183,12 +183,11 @@ These come from reading the code, and have no test yet.
 
 ## The directory
 
-- A deploy that restarts 2,000 joiners in a minute takes 53 datagrams a second a host, and 3,800 on a single seed, which serves every load. The handshakes of their leads are extra.
+- A deploy that restarts 2,000 joiners in a minute takes 46 datagrams a second a host, but 4,000 on a single seed, which serves every load. The handshakes of their leads are extra.
 - Every host gets every record, four times. Records of several KiB that change often would exceed those rates.
-- Each `UpdateService` encodes and indexes the host's whole record, which takes about 0.4 ms with 7,000 ids. One user's 500 pipelined updates delayed another's gathers on that host by up to 280 ms.
+- The record of a dead host counts in the choice of a version until it expires, about 10 s later.
 - An active directory never becomes inactive again, unless all hosts restart at once.
 - A host keeps about 400 bytes for each joiner id that it has met, since its replay protection needs them.
-- The campaigns have no joiners. `JoinerFaultTest` covers them on a network without ports.
 
 ## Interfaces
 

@@ -1,6 +1,6 @@
 # K1410: Killed joiners stop the directory's changes among the running hosts
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent check of joining, before its release.
@@ -24,13 +24,7 @@ A second after the stop, 8 to 24 of the joiners were still listed as live, proba
 before it probes the next. So a host whose predecessors are all dead gets no change, and dead records can arrive faster than they are removed. An embedded joiner binds a free port,
 so each restart adds an id. `Serve` and `UpdateService` succeed after 2 s without a confirmation.
 
-**Options** None has been built.
+**Fix** A host checks that its pushes reach a running successor, passes them on past silent ones, and suspects those together; see [the design](../directory-dissemination.md#silent-successors).
+The script then fails no gather, after a kill (0 of 252) or a clean stop (0 of 408).
 
-- Push to the next host of a ring too while a successor is silent, and probe twice as many predecessors after each suspicion.
-- Send a tombstone to the seed too.
-- Send some digests to a random host that has been heard recently.
-- Let a host that refuses a call by id send the caller the records of that shard's replicas.
-
-**Workaround** Close embedded joiners, or give each a fixed `bind_address` and port, so that a restart keeps its id. After many hosts have stopped, move no shard while `coflow hosts` lists them as live.
-
-**Tests** `tests/reproductions/fleet/killed_joiners_stop_directory_changes.py` is expected to fail.
+**Tests** `tests/reproductions/fleet/killed_joiners_stop_directory_changes.py` and `MassFailureTest`.

@@ -146,6 +146,7 @@ void ApplyUpdate(ServiceUpdate update, ServeRequest& request) {
   if (update.version) options.version = std::move(*update.version);
   options.weight = update.weight.value_or(options.weight);
   std::vector<uint64_t>& ids = options.shard_ids;
+  if (std::ranges::adjacent_find(ids, std::greater_equal()) == ids.end()) return;
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
 }

@@ -78,6 +78,18 @@ TEST_F(DirectoryTest, RecordPastItsLimitIsRefusedAndChangesNothing) {
   EXPECT_EQ(GetView(GetMachine(1))[GetMachine(0).GetAddress()].size(), 15'000);
 }
 
+TEST_F(DirectoryTest, BurstOfUpdatesIsStoredTwice) {
+  Start({.listed_count = 3});
+  ServeOwnShards();
+  network->RunFor(1s);
+  const uint64_t change_count = GetMachine(0).GetNode().GetMetrics().directory_changes;
+  std::shared_ptr<const Machine::Replies> replies;
+  for (uint64_t id = 0; id < 500; ++id) replies = Serve(0, {id});
+  ASSERT_TRUE(network->RunUntil([&] { return !replies->empty(); }, 1s));
+  EXPECT_TRUE(HasConverged());
+  EXPECT_EQ(GetMachine(0).GetNode().GetMetrics().directory_changes, change_count + 2);
+}
+
 TEST_F(DirectoryTest, DigestsRepairMissedPushes) {
   Start({.listed_count = 30});
   ServeOwnShards();
@@ -99,6 +111,59 @@ TEST_F(DirectoryTest, KilledHostsExpire) {
   // The tombstones end, and bring nothing back.
   network->RunFor(11min);
   EXPECT_TRUE(HasConverged());
+}
+
+// K1410.
+class MassFailureTest : public DirectoryTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr size_t kListedCount = 12;
+
+  // The listed hosts change their records in turn, and each change must be known once confirmed.
+  void ExpectConfirmedChanges(Duration duration) {
+    const Time end_time = network->GetTime() + duration;
+    for (uint64_t number = 0; network->GetTime() < end_time; ++number) {
+      const size_t origin = number % kListedCount;
+      const auto replies = Serve(origin, {number});
+      ASSERT_TRUE(network->RunUntil([&] { return !replies->empty(); }, 2001ms));
+      for (size_t index = 0; index < kListedCount; ++index) {
+        ASSERT_EQ(GetView(GetMachine(index))[GetMachine(origin).GetAddress()], served_ids[origin])
+            << "host " << index;
+      }
+    }
+  }
+};
+
+TEST_P(MassFailureTest, ChangesReachTheRunningHostsAfterMostHaveBeenKilled) {
+  Start({.seed = GetParam(), .listed_count = kListedCount}, 20 * GetParam());
+  ExpectConfirmedChanges(3s);
+  for (size_t index = kListedCount; index < network->machines.size(); ++index)
+    GetParam() % 3 == 0 ? GetMachine(index).Stop() : GetMachine(index).Kill();
+  ExpectConfirmedChanges(5s);
+  EXPECT_TRUE(WaitUntilConverged(10s));
+}
+
+TEST_P(MassFailureTest, ChangesReachTheRunningHostsWhileJoinersKeepDying) {
+  Start({.seed = GetParam(), .listed_count = kListedCount});
+  for (int count = 0; count < 150; ++count) {
+    Machine& joiner = network->AddMachine();
+    const Time start_time = network->GetTime() + count * 200ms + 1ms * (network->random() % 200);
+    network->queue.Schedule(start_time, [this, &joiner] { joiner.Join(&GetMachine(0)); });
+    network->queue.Schedule(start_time + 100ms * GetParam(), [&joiner] { joiner.Kill(); });
+  }
+  ExpectConfirmedChanges(30s);
+  EXPECT_LT(GetView(GetMachine(0)).size(), kListedCount + 60);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MassFailureTest, testing::Range<uint64_t>(1, 9));
+
+TEST_F(DirectoryTest, HostThatHearsNobodyAccusesFewOthers) {
+  Start({.listed_count = 200, .is_verified = true});
+  ServeOwnShards();
+  network->RunFor(5s);
+  network->is_blocked = [](size_t /*source*/, size_t destination) { return destination == 5; };
+  Serve(5, {99});
+  network->RunFor(10s);
+  EXPECT_LT(GetMachine(5).GetNode().GetMetrics().directory_suspicions, 20);
 }
 
 TEST_F(DirectoryTest, ShortPauseRemovesNoHost) {

@@ -22,7 +22,9 @@ Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& pe
       peers_(peers),
       transport_(services, transmitter, peers),
       puller_(services, transmitter, store_, transport_,
-              [this](PullResult result) { HandlePullEnd(result); }) {
+              [this](PullResult result) { HandlePullEnd(result); }),
+      monitor_(services, transmitter, peers, rings_, pusher_,
+               [this](HostId host) { SuspectHost(host); }) {
   const NodeOptions& options = services.options;
   if (options.joiner_link_mbps) {
     peers.AddCapability(Capability::kJoiner);
@@ -112,12 +114,12 @@ void Directory::HandleSeed(HostId seed) {
 
 Result<> Directory::SetRegistration(uint64_t id, ShardRegistration registration) {
   return own_record_.SetRegistration(id, std::move(registration)).map([this] {
-    is_active_ ? own_record_.Store() : Activate(std::nullopt);
+    is_active_ ? own_record_.HandleChange() : Activate(std::nullopt);
   });
 }
 
 void Directory::RemoveRegistration(uint64_t id) {
-  if (own_record_.RemoveRegistration(id)) own_record_.Store();
+  if (own_record_.RemoveRegistration(id)) own_record_.HandleChange();
 }
 
 void Directory::HandleLabels() {
@@ -218,6 +220,7 @@ void Directory::SendHeartbeat() {
 }
 
 void Directory::SuspectHost(HostId host) {
+  if (!store_.IsLive(host)) return;
   ++services_.metrics.directory_suspicions;
   RecordVersion version = store_.Find(host)->version;
   version.state = RecordState::kSuspected;

@@ -10,6 +10,7 @@
 #include "core/directory/own_record.h"
 #include "core/directory/record_puller.h"
 #include "core/directory/silence_detector.h"
+#include "core/directory/successor_monitor.h"
 
 namespace coflow {
 
@@ -17,7 +18,8 @@ class Directory {
  public:
   Directory(NodeServices& services, Transmitter& transmitter, Peers& peers);
 
-  // Adds or replaces the registration that the caller numbers `id`. Local look-ups show it at once.
+  // Adds or replaces the registration that the caller numbers `id`. Local look-ups show it at once,
+  // or within milliseconds after another change.
   // Past kMaxRecordBytes or kMaxUserRecordBytes it fails, and changes nothing.
   Result<> SetRegistration(uint64_t id, ShardRegistration registration);
   // Ignores an unknown `id`.
@@ -99,12 +101,13 @@ class Directory {
   RecordStore store_;
   GossipRings rings_{services_.options.host};
   RecordTransport transport_;
-  RecordPusher pusher_{services_, store_, transport_};
+  RecordPusher pusher_{services_, store_, transport_, [this] { monitor_.HandlePush(); }};
   RecordPuller puller_;
   HostTable table_{services_, peers_, store_, rings_, pusher_};
   OwnRecord own_record_{services_, rings_, pusher_, table_};
   SilenceDetector detector_{services_, peers_, store_, rings_,
                             [this](HostId host) { SuspectHost(host); }};
+  SuccessorMonitor monitor_;
   IdAllocator id_allocator_{services_, store_};
   bool is_active_ = false;
   LoadState load_state_ = LoadState::kSearching;

@@ -58,7 +58,23 @@ bool GossipRings::RemoveHost(HostId host) {
   return true;
 }
 
-GossipRings::Neighbours GossipRings::ListDistinctHosts(const HostsByRing& hosts) const {
+GossipRings::Neighbours GossipRings::ListSuccessors() const {
+  if (IsSmall()) return {hosts_.begin(), hosts_.end()};
+  Neighbours hosts = substitutes_;
+  hosts.insert(hosts.begin(), successors_.begin(), successors_.end());
+  return ListDistinctHosts(hosts);
+}
+
+std::vector<HostId> GossipRings::ListFollowingHosts(size_t ring, size_t count) const {
+  std::vector<HostId> hosts(std::min(count, hosts_.size()));
+  std::partial_sort_copy(
+      hosts_.begin(), hosts_.end(), hosts.begin(), hosts.end(), [&](HostId left, HostId right) {
+        return GetRingDistance(ring, own_host_, left) < GetRingDistance(ring, own_host_, right);
+      });
+  return hosts;
+}
+
+GossipRings::Neighbours GossipRings::ListDistinctHosts(std::span<const HostId> hosts) const {
   Neighbours neighbours;
   for (const HostId host : hosts) {
     if (host != own_host_ && std::ranges::count(neighbours, host) == 0) neighbours.push_back(host);

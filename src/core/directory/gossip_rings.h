@@ -9,6 +9,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <span>
+#include <vector>
 
 #include "coflow/types.h"
 
@@ -25,13 +27,18 @@ class GossipRings {
   // Both return true if a neighbour has changed. The removal of a neighbour visits every host.
   bool AddHost(HostId host);
   bool RemoveHost(HostId host);
+  // These hosts count as successors too, in addition to silent ones. Returns true on a change.
+  bool SetSubstitutes(Neighbours hosts) {
+    substitutes_.swap(hosts);
+    return hosts != substitutes_;
+  }
 
   // Without this host.
   [[nodiscard]] size_t GetHostCount() const { return hosts_.size(); }
   // Each host once. In a small cluster, where the rings often coincide, all hosts are successors.
-  [[nodiscard]] Neighbours ListSuccessors() const {
-    return IsSmall() ? Neighbours(hosts_.begin(), hosts_.end()) : ListDistinctHosts(successors_);
-  }
+  [[nodiscard]] Neighbours ListSuccessors() const;
+  // The nearest `count` hosts after this one, in order. It visits every host.
+  [[nodiscard]] std::vector<HostId> ListFollowingHosts(size_t ring, size_t count) const;
   [[nodiscard]] Neighbours ListPredecessors() const { return ListDistinctHosts(predecessors_); }
   // Requires another host.
   [[nodiscard]] HostId GetSuccessor(size_t ring) const { return successors_[ring]; }
@@ -40,7 +47,7 @@ class GossipRings {
   using HostsByRing = std::array<HostId, kRingCount>;
 
   [[nodiscard]] bool IsSmall() const { return hosts_.size() < 2 * kRingCount; }
-  [[nodiscard]] Neighbours ListDistinctHosts(const HostsByRing& hosts) const;
+  [[nodiscard]] Neighbours ListDistinctHosts(std::span<const HostId> hosts) const;
   void ResetNeighbours();
   bool UpdateNeighbours(HostId host);
 
@@ -48,6 +55,7 @@ class GossipRings {
   absl::btree_set<HostId> hosts_;
   HostsByRing successors_{};  // `own_host_` while there is no other host, as is the next.
   HostsByRing predecessors_{};
+  Neighbours substitutes_;
 };
 
 }  // namespace coflow

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRegistrationRenewalTime = 1s;
 // Limits the changes that two daemons with one host id cause.
 constexpr Duration kRefutationInterval = 250ms;
+// Storing a record takes time in proportion to its size, up to 1 ms.
+constexpr Duration kMinChangeInterval = 10ms;
 // Room for the name, the address and the labels, which a reload can change.
 constexpr size_t kMaxIdentityBytes = 1 << 10;
 
@@ -19,9 +21,9 @@ Result<> OwnRecord::SetRegistration(uint64_t id, ShardRegistration registration)
   size_t user_bytes = size;
   size_t total_bytes = kMaxIdentityBytes + size;
   for (const auto& [other_id, other] : registrations_) {
-    const size_t other_size = other_id == id ? 0 : Encode(other).size();
+    const size_t other_size = other_id == id ? 0 : other.size;
     total_bytes += other_size;
-    if (other.owner_uid == registration.owner_uid) user_bytes += other_size;
+    if (other.registration.owner_uid == registration.owner_uid) user_bytes += other_size;
   }
   if (user_bytes > kMaxUserRecordBytes || total_bytes > kMaxRecordBytes) {
     return MakeError(
@@ -31,7 +33,7 @@ Result<> OwnRecord::SetRegistration(uint64_t id, ShardRegistration registration)
         registration.shard_ids.size(), registration.service, services_.options.host, total_bytes,
         user_bytes, registration.owner_uid, kMaxRecordBytes, kMaxUserRecordBytes);
   }
-  registrations_[id] = std::move(registration);
+  registrations_[id] = {std::move(registration), size};
   return {};
 }
 
@@ -41,13 +43,19 @@ HostRecord OwnRecord::BuildRecord() const {
   HostRecord record{options.identity.name, options.identity.address, options.identity.labels,
                     std::max<uint64_t>(link_kbps, 1), options.start_unix_seconds};
   if (is_hidden_) return record;
-  for (const auto& [id, registration] : registrations_)
-    record.registrations.push_back(registration);
+  for (const auto& [id, entry] : registrations_) record.registrations.push_back(entry.registration);
   record.is_joiner = options.joiner_link_mbps.has_value();
   return record;
 }
 
+void OwnRecord::HandleChange() {
+  if (services_.now >= next_change_time_) return Store();
+  tracker_.RecordChange();
+  timer_.SetIfEarlier(next_change_time_);
+}
+
 void OwnRecord::Store() {
+  next_change_time_ = services_.now + kMinChangeInterval;
   const HostId host = services_.options.host;
   const bool awaits_renewal = registrations_.empty() && services_.now < renewal_deadline_;
   const bool is_pushed = state_ == State::kPublishing && !awaits_renewal;
@@ -77,6 +85,7 @@ void OwnRecord::StartPublishing() {
 }
 
 void OwnRecord::Withdraw() {
+  timer_.Stop();
   if (std::exchange(state_, State::kWithdrawn) != State::kPublishing) return;
   const NodeOptions& options = services_.options;
   RecordVersion version = GetVersion();

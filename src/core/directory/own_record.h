@@ -19,6 +19,8 @@ class OwnRecord {
   bool SetHidden(bool is_hidden) { return std::exchange(is_hidden_, is_hidden) != is_hidden; }
   // Makes the current record a new version, which is pushed from StartPublishing on.
   void Store();
+  // The same, but the changes that follow another within milliseconds share a later version.
+  void HandleChange();
   // Call once the directory is loaded, and so has shown the versions of earlier incarnations.
   void StartPublishing();
   void RunWhenPublished(std::function<void()> callback) {
@@ -35,6 +37,10 @@ class OwnRecord {
 
  private:
   enum class State : uint8_t { kLoading, kPublishing, kWithdrawn };
+  struct Entry {
+    ShardRegistration registration;
+    size_t size = 0;  // Encoded.
+  };
 
   [[nodiscard]] HostRecord BuildRecord() const;
   [[nodiscard]] bool MustYieldId(const RecordVersion& version, const HostRecord& rival) const;
@@ -43,7 +49,7 @@ class OwnRecord {
   RecordPusher& pusher_;
   HostTable& table_;
   PublicationTracker tracker_;
-  std::map<uint64_t, ShardRegistration> registrations_;
+  std::map<uint64_t, Entry> registrations_;
   bool is_hidden_ = false;  // The record omits the registrations.
   State state_ = State::kLoading;
   uint64_t sequence_ = 0;
@@ -51,6 +57,7 @@ class OwnRecord {
   // The previous incarnation's record stays until this time, or until this one has registrations.
   Time renewal_deadline_ = Time::min();
   Time next_refutation_time_ = Time::min();
+  Time next_change_time_ = Time::min();
   Timer timer_{services_.timers, [this] { Store(); }};
 };
 

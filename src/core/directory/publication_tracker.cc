@@ -1,5 +1,7 @@
 #include "core/directory/publication_tracker.h"
 
+#include "core/directory/successor_monitor.h"
+
 namespace coflow {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr Duration kMaxPublicationTime = 2s;
 constexpr Duration kPublicationMargin = 20ms;
 // A predecessor may be down, so the first echo ends the wait too, this many times later.
 constexpr int kFirstEchoFactor = 4;
+// But not before the other hosts have routed their pushes past any that are down.
+constexpr Duration kMinFailureDelay = kMaxSuccessorPingDelay + 200ms;
 
 }  // namespace
 
@@ -34,7 +38,8 @@ void PublicationTracker::HandleEcho(HostId peer, uint64_t sequence) {
     if (publication.sequence > sequence || std::ranges::count(echo_hosts, peer) > 0) continue;
     if (echo_hosts.size() < 2 * kRingCount) echo_hosts.push_back(peer);
     Duration delay = services_.now - publication.push_time + kPublicationMargin;
-    if (echo_hosts.size() < predecessor_count) delay *= kFirstEchoFactor;
+    if (echo_hosts.size() < predecessor_count)
+      delay = std::max(delay * kFirstEchoFactor, kMinFailureDelay);
     if (pusher_.IsBatching()) delay += 2 * kPushInterval;
     if (echo_hosts.size() >= rings_.GetHostCount()) delay = {};
     publication.end_time = std::min(publication.end_time, services_.now + delay);

@@ -14,6 +14,17 @@ constexpr size_t kMaxLogSize = 1 << 16;
 
 }  // namespace
 
+// All hosts use up their credit at the same time. If it were equal, they would then send in step,
+// and a change would wait for a whole interval at each of them.
+RecordPusher::RecordPusher(NodeServices& services, RecordStore& store, RecordTransport& transport,
+                           std::function<void()> on_push)
+    : services_(services),
+      store_(store),
+      transport_(transport),
+      on_push_(std::move(on_push)),
+      max_credit_(kBurstBatchCount * kPushInterval +
+                  Duration(services.options.boot_id % kPushInterval.count())) {}
+
 void RecordPusher::QueueRecord(HostId host, HostId source) {
   StoredRecord& record = *store_.Find(host);
   if (record.log_position != 0) return;
@@ -81,18 +92,12 @@ bool RecordPusher::IsBatching() const {
 }
 
 void RecordPusher::ScheduleBatch() {
-  if (timer_.IsSet()) return;
-  const Time credit_time = full_credit_time_ - kBurstBatchCount * kPushInterval;
-  if (credit_time <= services_.now) return timer_.Set(services_.now);
-  // All hosts use up their credit at the same time. Without the random delay they would then send
-  // in step, and a change would wait for a whole interval at each of them.
-  timer_.Set(credit_time + Duration(services_.random() % kPushInterval.count()));
+  if (!timer_.IsSet()) timer_.Set(std::max(services_.now, full_credit_time_ - max_credit_));
 }
 
 void RecordPusher::SendBatch() {
-  full_credit_time_ = std::min(std::max(full_credit_time_, services_.now),
-                               services_.now + kBurstBatchCount * kPushInterval) +
-                      kPushInterval;
+  full_credit_time_ =
+      std::clamp(full_credit_time_, services_.now, services_.now + max_credit_) + kPushInterval;
   RemoveExpiredSuccessors();
   uint64_t min_position = GetEndPosition();
   for (auto& [peer, position, expiry] : successors_) {
@@ -111,6 +116,7 @@ void RecordPusher::SendBatch() {
   for (; first_position_ < min_position && log_.size() > kMaxReplayCount; ++first_position_)
     log_.pop_front();
   if (min_position < GetEndPosition()) timer_.Set(services_.now + kBacklogInterval);
+  on_push_();
 }
 
 }  // namespace coflow

@@ -1,5 +1,5 @@
-// Passes each new version of a record on to this host's successors, once and without an
-// acknowledgement. A change leaves at once unless changes are frequent; those leave in batches.
+// Passes each new version of a record on to this host's successors, once; see
+// SuccessorMonitor. A change leaves at once unless changes are frequent; those leave in batches.
 #pragma once
 
 #include "core/directory/gossip_rings.h"
@@ -8,12 +8,12 @@
 namespace coflow {
 
 // The pause between the batches of frequent changes; see journal/directory-dissemination.md.
-inline constexpr Duration kPushInterval = 125ms;
+inline constexpr Duration kPushInterval = 150ms;
 
 class RecordPusher {
  public:
-  RecordPusher(NodeServices& services, RecordStore& store, RecordTransport& transport)
-      : services_(services), store_(store), transport_(transport) {}
+  RecordPusher(NodeServices& services, RecordStore& store, RecordTransport& transport,
+               std::function<void()> on_push);
 
   // Ignores a version that it has already queued. `source` has sent it, and does not get it back
   // unless it is the record's own host.
@@ -50,6 +50,8 @@ class RecordPusher {
   NodeServices& services_;
   RecordStore& store_;
   RecordTransport& transport_;
+  std::function<void()> on_push_;  // Runs after each batch.
+  const Duration max_credit_;
   std::deque<Change> log_;
   uint64_t first_position_ = 1;
   std::vector<Successor> successors_;
