@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import matplotlib.pyplot as plt
-from simulate import Result, Simulator, format_compute_flags, get_on_time
+from simulate import Result, Simulator, get_on_time
 
 
 @dataclass(frozen=True)
@@ -30,10 +30,10 @@ def list_api_flags(policy: str) -> list[str]:
 
 CHARTS = {
     "links": Chart(
-        "Query fan-ins on 512 simulated hosts",
+        "Query fan-ins on 128 simulated hosts",
         "Load (at 1, the busiest port is offered 1.3 times its rate)",
         (0.25, 0.5, 1, 1.5, 2, 3),
-        lambda load: f"--workload fanin --hosts 512 --duration-s 5 --load {load}",
+        lambda load: f"--workload fanin --hosts 128 --duration-s 6 --load {load}",
         lambda load, _: load,
         {
             "coflow": [""],
@@ -45,10 +45,10 @@ CHARTS = {
         },
     ),
     "workers": Chart(
-        "Queries whose shards compute, on 448 simulated hosts",
+        "Queries whose shards compute, on 128 simulated hosts",
         "Offered utilization of the workers, %",
         (0.5, 0.7, 0.85, 1, 1.3, 2),
-        format_compute_flags,
+        lambda load: f"--workload compute --hosts 128 --link-mbps 10000 --duration-s 3 --load {load}",
         lambda _, result: float(100 * result["workers"]["offered_utilization"]),
         {
             "coflow": [""],
