@@ -27,12 +27,16 @@ var (
 )
 
 // The hosts below soakDaemonCount have daemons, and the others are embedded. The client of host 0
-// is never closed, so that Close cannot hide its leaks.
+// and the node of the last host stay open, so that Close cannot hide their leaks.
 const (
-	soakDaemonCount = 3
-	soakHostCount   = 5
-	soakCallerCount = 3 // For each host.
+	soakDaemonCount  = 3
+	soakHostCount    = 6
+	soakOpenNodeHost = soakHostCount - 1
+	soakCallerCount  = 3 // For each host.
 )
+
+// An embedded node with full caches. See journal/memory-of-open-clients.md.
+const maxOpenNodeBytes = 40 << 20
 
 var soakShardIDs = []uint64{0, 1, 2, 3, 4, 5, 6, 7}
 
@@ -105,9 +109,9 @@ func computeReply(request []byte, shardID uint64) []byte {
 	return bytes.Repeat(pattern, size/len(pattern)+1)[:size]
 }
 
-// closeClient closes any client except that of host 0.
+// closeClient closes any client except the two that stay open.
 func (s *soak) closeClient(host int, client *coflow.Client, event string) {
-	if host != 0 {
+	if host != 0 && host != soakOpenNodeHost {
 		s.countEvent(event)
 		client.Close()
 	}
@@ -299,8 +303,8 @@ func (s *soak) restartDaemon(random *rand.Rand) {
 	s.cluster.startDaemon(host)
 }
 
-// runPhase leaves only the client of host 0 open.
-func (s *soak) runPhase(client *coflow.Client, duration time.Duration) {
+// runPhase leaves only openClients open, which are indexed by host.
+func (s *soak) runPhase(openClients map[int]*coflow.Client, duration time.Duration) {
 	s.eventCounts = map[string]int{}
 	ctx, cancel := context.WithCancel(background)
 	hasEnded := make(chan struct{})
@@ -312,10 +316,10 @@ func (s *soak) runPhase(client *coflow.Client, duration time.Duration) {
 	go func() {
 		defer close(hasEnded)
 		runGoroutines(soakHostCount+1, func(host int) {
-			switch host {
-			case 0:
+			switch client := openClients[host]; {
+			case client != nil:
 				s.runCallers(ctx, host, client)
-			case soakHostCount:
+			case host == soakHostCount:
 				for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 					runtime.GC()
 				}
@@ -346,6 +350,16 @@ func measureResources(t *testing.T) resourceUsage {
 		nativeheap.GetAllocatedBytes()}
 }
 
+// verifyOpenNodeBytes waits because the node retains each reply until the deadline of its gather.
+func verifyOpenNodeBytes(t *testing.T, maxBytes int) {
+	var allocatedBytes int
+	defer func() { t.Logf("C heap with the open node: %d bytes; limit: %d", allocatedBytes, maxBytes) }()
+	waitUntil(t, "the C heap with the open node is within the limit", func() bool {
+		allocatedBytes = measureResources(t).nativeHeapBytes
+		return allocatedBytes <= maxBytes
+	})
+}
+
 // TestSoak runs callers and handlers under restarts of daemons, cancellation, garbage collection,
 // panics, and Close from callbacks. It verifies every byte, and that the process leaks nothing.
 func TestSoak(t *testing.T) {
@@ -359,12 +373,16 @@ func TestSoak(t *testing.T) {
 	requireSuccess(t, s.serveShards(0, client))
 	limit := measureResources(t)
 
-	s.runPhase(client, *soakDuration/10)
+	s.runPhase(map[int]*coflow.Client{0: client}, *soakDuration/10)
 	before := measureResources(t)
-	s.runPhase(client, *soakDuration)
+	node := s.cluster.startEmbedded(soakOpenNodeHost)
+	requireSuccess(t, s.serveShards(soakOpenNodeHost, node))
+	s.runPhase(map[int]*coflow.Client{0: client, soakOpenNodeHost: node}, *soakDuration)
 
 	// libcoflow keeps up to 4 MiB of finished requests for the next caller to free.
 	limit.goHeapBytes, limit.nativeHeapBytes = before.goHeapBytes+1<<20, before.nativeHeapBytes+6<<20
+	verifyOpenNodeBytes(t, limit.nativeHeapBytes+maxOpenNodeBytes)
+	node.Close()
 	var after resourceUsage
 	defer func() { t.Logf("after the warm-up: %+v; at the end: %+v; limit: %+v", before, after, limit) }()
 	waitUntil(t, "the resources are within the limit", func() bool {

@@ -31,6 +31,10 @@ public final class Soak {
   private static final int HANG_TIMEOUT_SECONDS = 90;
   private static final int MAX_PERIOD_SECONDS = 60;
   private static final int CALLER_THREAD_COUNT = 4;
+  // What the bounded caches of the four long-lived clients can add after the first period. See
+  // journal/memory-of-open-clients.md.
+  private static final int MAX_OPEN_GROWTH_KIB = 40 << 10;
+  private static final int MAX_MAPPING_GROWTH = 250;
 
   private interface Activity {
     void run(Random random) throws Exception;
@@ -74,11 +78,12 @@ public final class Soak {
       verifyRecovery();
       usages.add(ResourceUsage.measure());
       System.out.println(usages.get(period) + " " + counts);
+      verifyNoLeakWhileOpen(usages.get(0), usages.get(period));
     }
     clients.forEach(Client::close);
     ResourceUsage last = ResourceUsage.measure();
     System.out.println("After close: " + last);
-    verifyNoLeak(usages.get(0), last);
+    verifyNoLeakAfterClose(usages.get(0), last);
     for (String event : List.of("complete", "verified", "cancelled", "restarts", "closes")) {
       verify(counts.containsKey(event), "the run must have an event of the kind " + event);
     }
@@ -233,10 +238,18 @@ public final class Soak {
     }
   }
 
+  /** Finds the leaks that close would free. */
+  private static void verifyNoLeakWhileOpen(ResourceUsage first, ResourceUsage last) {
+    verify(last.nativeHeapKib() < first.nativeHeapKib() + MAX_OPEN_GROWTH_KIB
+            && last.mappingCount() < first.mappingCount() + MAX_MAPPING_GROWTH,
+        "a leak in open clients from " + first + " to " + last);
+  }
+
   /** The limits leave room for the JVM's own threads, compiled code and caches. */
-  private static void verifyNoLeak(ResourceUsage first, ResourceUsage last) {
+  private static void verifyNoLeakAfterClose(ResourceUsage first, ResourceUsage last) {
     verify(last.heapKib() < first.heapKib() + (4 << 10)
             && last.nativeHeapKib() < first.nativeHeapKib() + (16 << 10)
+            && last.sharedMemoryKib() <= first.sharedMemoryKib()
             && last.globalReferenceCount() <= first.globalReferenceCount()
             && last.threadCount() <= first.threadCount()
             && last.descriptorCount() <= first.descriptorCount(),
