@@ -23,7 +23,14 @@ struct Release {
   }
 };
 constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}, Release{"0.3.0", 10},
-                               Release{"0.4.0", 7}, Release{"0.5.0", 7},  Release{"0.6.0", 6}};
+                               Release{"0.4.0", 7}, Release{"0.5.0", 7},  Release{"0.6.0", 6},
+                               Release{"0.7.0", 8}};
+// From this index on, witness sets name directories by id, so a copied directory has no vote.
+constexpr size_t kFirstIdentifiedRelease = 6;
+
+std::vector<Release> ListUnidentifiedReleases(size_t first_index) {
+  return {kReleases.begin() + first_index, kReleases.begin() + kFirstIdentifiedRelease};
+}
 
 void PrintTo(const Release& release, std::ostream* stream) { *stream << release.version; }
 
@@ -121,7 +128,8 @@ class ReleasedDataDirectoryTest : public ScenarioTest, public testing::WithParam
     return GetStatuses(GetHost(0).Submit(StatusRequest{LoadSpec(name)}));
   }
 };
-INSTANTIATE_TEST_SUITE_P(Releases, ReleasedDataDirectoryTest, testing::ValuesIn(kReleases));
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedDataDirectoryTest,
+                         testing::ValuesIn(ListUnidentifiedReleases(0)));
 
 TEST_P(ReleasedDataDirectoryTest, ReturnsUnreleasedFlows) { ExpectUnreleasedFlows(); }
 
@@ -231,7 +239,7 @@ TEST_P(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {
 // The archive of 0.1.0 lacks these coflows.
 using BatchedDataDirectoryTest = ReleasedDataDirectoryTest;
 INSTANTIATE_TEST_SUITE_P(Releases, BatchedDataDirectoryTest,
-                         testing::ValuesIn(kReleases.begin() + 1, kReleases.end()));
+                         testing::ValuesIn(ListUnidentifiedReleases(1)));
 
 TEST_P(BatchedDataDirectoryTest, ReturnsBatchedFlows) {
   EXPECT_THAT(ReadFlows(0, "short"), ElementsAre(Pair(0, 300), Pair(1, 301), Pair(2, 302)));
@@ -249,11 +257,32 @@ TEST_P(BatchedDataDirectoryTest, KeepsTheStoredFlowOfARunningShuffle) {
 // The archives before 0.5.0 lack this coflow.
 using MovedDataDirectoryTest = ReleasedDataDirectoryTest;
 INSTANTIATE_TEST_SUITE_P(Releases, MovedDataDirectoryTest,
-                         testing::ValuesIn(kReleases.begin() + 4, kReleases.end()));
+                         testing::ValuesIn(ListUnidentifiedReleases(4)));
 
 TEST_P(MovedDataDirectoryTest, ReturnsTheFlowOfAMovedReceiver) {
   EXPECT_THAT(ReadFlows(0, "moved"), ElementsAre(Pair(1, 500)));
   EXPECT_THAT(QueryStatus("moved"), ElementsAre(Status::kComplete));
+}
+
+// The copy and both empty disks have new ids, so host 0 has no quorum until its recovery.
+using IdentifiedDataDirectoryTest = ReleasedDataDirectoryTest;
+INSTANTIATE_TEST_SUITE_P(Releases, IdentifiedDataDirectoryTest,
+                         testing::ValuesIn(kReleases.begin() + kFirstIdentifiedRelease,
+                                           kReleases.end()));
+
+TEST_P(IdentifiedDataDirectoryTest, ReturnsItsFlowsAndStatusesAfterARecovery) {
+  RecoverEmptyHosts();
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{LoadSpec("complete")})),
+            ErrorCode::kUnavailable);
+  ASSERT_TRUE(IsOk(RecoverHistory(0, /*assume_current=*/true)));
+
+  ExpectUnreleasedFlows();
+  EXPECT_THAT(ReadFlows(0, "short"), ElementsAre(Pair(0, 300), Pair(1, 301), Pair(2, 302)));
+  EXPECT_THAT(ReadFlows(0, "moved"), ElementsAre(Pair(1, 500)));
+  EXPECT_THAT(ReadFlows(1, "sent"), ElementsAre(Pair(0, 5000)));
+  EXPECT_THAT(QueryStatus("complete"), ElementsAre(Status::kComplete));
+  EXPECT_THAT(QueryStatus("cancelled"), ElementsAre(Status::kMissed));
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{LoadSpec("released")})), ErrorCode::kNotFound);
 }
 
 }  // namespace
