@@ -50,3 +50,36 @@ It had 403 before any change.
 
 With the usual target, the baseline absorbed the kept queue within seconds, because a sample of 100 hosts has little noise and never touches the floor. With the lower one, a baseline of zero made the noisy fleet shed
 a third of its gathers for 4 s. A baseline that cannot absorb the kept queue only ever falls, to the least sample so far, and then too much is shed.
+
+## Two costs that showed later
+
+- **Seed 21015 of the performance campaign (K20) fell from 18% on time to 4%,** because half of its target is 3 ms, which is less than its jitter. With a least target of 10 ms it has 32%, against 38% without shedding.
+- **The thresholds of noisy hosts no longer ended.** `ThresholdsEndAfterAnOverloadOfNoisyHosts` passed, but still shed gathers with 6 of 16 other seeds. Without the lower target and the larger headroom for hosts it was 4,
+  without the term for short timeouts 5, and without all three none. So only the thresholds of leads have them.
+
+## On 2,000 hosts
+
+One run each on 250 VMs, before those two changes. The figures are for the time after the first 3 s.
+
+| Rate | Gathers on time a second | Gathers shed, % | Stored coflows shed, % |
+|---|---|---|---|
+| Normal | 2,350 | 3 | 13 |
+| Twice | 3,330 | 22 | 58 |
+| Five times | 3,390 | 62 | 85 |
+
+At five times, the goodput was 4,380 in the third and fourth seconds, and 2,200 to 3,600 later. The fastest tenth of the gathers meanwhile went from 40 ms to about 80. The likely cause is that the baseline still absorbs part of the kept queue.
+
+## What failed
+
+These had 100 simulated hosts at five times, where the build without them had 237. One run's figure moves by about 40 with any small change.
+
+| Attempt | Simulator | `every-cpu` on processes at 5 and 10 times, % of the capacity in two runs |
+|---|---|---|
+| None | 237 | 49, 33; 63, 43 |
+| The baseline follows the mean of eight samples, so that noise is no queue | 262, and 11% on seed 21015 | |
+| That, and the standing delay is a mean of four samples | 149 to 230 | |
+| The threshold rises at under half the speed | 267 | 61, 34; 48, 8, and slow to recover |
+| Half the integral gain | 276 | 45, 37; 36, 37 |
+
+`every-cpu` oscillates with a period of 0.5 s. A sample comes only when its gather ends, 100 to 150 ms after the threshold that admitted it, and by then the threshold admits three times too many. A lower gain makes the
+cycle longer, and no shallower. The first 0.6 s of a surge are lost too, which is 15% of a run. Both need a sample from a gather's first responses, which was not built.

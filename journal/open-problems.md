@@ -27,7 +27,7 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
   reads the requests of two incarnations of a lead after the pause, as in seed 31417 of `upgrade` on three hosts.
 - `OverloadTest.RetransmissionsDoNotAddToTheOverload` is close to its floor of 5 of 231 coflows. With 14 CPU times from 119.5 to 121 µs, its `crossed` run completed 4 to 26 before the `recovery_id` and 2 to 23 after, 11 on average both times.
 - All of `tests/reproductions` last ran at commit 2195cb4b, on an overloaded machine. Six scripts failed there that are no known issues, and 0.6.0 behaved alike in paired runs of five.
-  When starved, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2 to 5 times as much as 0.6.0.
+  On a quarter of a CPU, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2,200 of 3,000 gathers where 0.6.0 sheds 1,300. Both are then overloaded: 36 and 340 completed, against 254 and 356.
 - **The [check with an operator](operator-check.md) passed only 21 of 28 runs,** on a loaded machine and at commits up to 43401135. Two failures were K1411, four had late notices, and one is the gap in the checker above. Repeat it on a quiet machine.
   Three runs on loaded machines have had undiagnosed priority splits of 0.4 to 0.5 s.
 - A drain that starts as a tenth of the fleet fails ends within 10 s on only half of the hosts, and `init` is refused if 8,000 of 10,000 listed hosts have never run; see [voter-placement.md](voter-placement.md).
@@ -98,8 +98,9 @@ These come from reading the code, and have no test yet.
 
 ## Overload
 
-- **Three of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets.** On a heavily loaded machine, `shared-cpu` last had 82, 74 and 71, and `every-cpu` 88, 57 and 29.
-  `receiver-cpu` had medians of 95, 85 and 38 over five or six runs, and 3 of those 16 runs had not recovered after 1 s. That is undiagnosed; a shed gather costs a starved daemon 10 µs, and the client sheds none. The stored rows have not been measured since 0.5.0.
+- **Two of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets.** Over five runs on a heavily loaded machine, the medians of `shared-cpu` were 79, 72 and 78, and those of `every-cpu` 75, 53 and 32.
+  `every-cpu` [oscillates](mixed-overload.md#what-failed), and three of its five runs had not recovered after 1 s. `receiver-cpu` had 114, 106 and 98 over three runs. The stored rows have not been measured since 0.5.0.
+- In a fleet at five times its rate, the goodput [falls by a third within 7 s](mixed-overload.md#on-2000-hosts), probably because the baseline absorbs the kept queue. No longer run was made.
 - An expiry after withheld grants counts as a plan's victim, and so can start shedding, which narrows the rule that a planned wait is no sign of congestion. That change and the one for a full socket have no tests.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
@@ -109,11 +110,11 @@ These come from reading the code, and have no test yet.
 - Stored coflows at an overloaded `path` are not shed at twice its capacity, and keep less of it than at 5 times. `disk` loses the first 300 ms of a surge.
 - Over 0.1% of the iterations take 2 ms of CPU time in `sender-cpu`, `shared-cpu` and stored `every-cpu`. `Node::Poll` has no time limit.
 - With 120 us of CPU for each datagram, stored `crossed` on 128 simulated hosts has only 13 to 23 of about 250 coflows on time.
-- A client's first stored coflow is never shed, so a job that connects for each query escapes the shedding. The C API does not expose `is_shed`.
+- A new client's first stored coflow is never shed, so a job that connects for each query escapes the shedding. The C API does not expose `is_shed`.
 - With slow syncs, a stored coflow waits for the slowest of its senders' disks. That is [the likely cause](cpu-overload.md#stored-coflows-at-a-normal-rate) of
   `search`'s stored misses on 250 VMs, which was reproduced only in the simulator.
 - The controller's constants were chosen partly on `SheddingTest` and `CapacityTest`, so those tests are no independent evidence for it.
-- In the simulator, gathers keep 62% of a sender's CPU at twice its capacity, and 30% of the admitted miss when every CPU is overloaded. Both are undiagnosed.
+- In the simulator, stored coflows keep only 27% to 65% of the capacity when every CPU is overloaded.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
 - **With `search` through 2,000 daemons, 89% to 93% of the gathers and at most 45% of the stored coflows are on time.** At twice the rate fewer gathers complete than at the normal one, and at five times almost none,
   since no stored coflow is then shed. A shuffle of 80 GB cost the gathers 3 points; see [the runs](search-on-machines.md#the-third-question).

@@ -31,4 +31,6 @@ Of seeds 9360 to 9379, shedding costs 9369 3.6 points and 9371 2.0, and the othe
 
 The shedding for single slow hosts on a noisy fleet had another cause, which is [fixed](../needless-shedding.md). That entry also has the cause of seed 21015, and three more attempts.
 
+With [short timeouts shed first](../mixed-overload.md), seed 21015 has 32% on time against 38% without shedding, and seed 9369 still loses 3.6 points. A baseline that follows the mean delay did not help.
+
 **Tests**: `tests/reproductions/gather/shedding_refuses_feasible_gathers.py`, expected to fail.

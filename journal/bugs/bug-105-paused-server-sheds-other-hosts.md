@@ -18,4 +18,4 @@ That alone left 14 of 30 refused. So 16 demotions in a row by one host count onl
 
 **Regression.** At commit 0c246f63 the script refused 2 and 3 of its 30 gathers in about half of its runs, and none with 0.6.0. A trace showed four demoted gathers in a row starting the lead's threshold.
 Once [hosts judged their own overload](../needless-shedding.md), the paused host had a threshold before its first demotion. With a threshold each demotion is a sample, and the first 16 counted against the lead.
-Now a demotion counts against the lead only if another host made the one before it.
+Now a demotion counts against the lead only if another host has recently made one too.

@@ -26,7 +26,7 @@ class CallLoadMonitor {
                                             const OverloadController* threshold);
 
  private:
-  OverloadController controller_;
+  OverloadController controller_{HostRole::kParticipant};
   MaxRank max_rank_;
   Duration loaded_time_{};  // At the last call.
   // Moving averages.

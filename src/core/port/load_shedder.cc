@@ -9,6 +9,8 @@ constexpr size_t kMaxServiceCount = 4096;
 constexpr size_t kMaxEndedQueryCount = 1024;
 // A coflow that involves a twentieth of the late hosts almost always involves one of this many.
 constexpr size_t kMaxLateHostCount = 64;
+// A demotion is no longer recent once its weight in `demoted_share` has decayed to this.
+constexpr double kForgottenDemotionCount = 0.1;
 
 DemotionCause MakeCause(HostId host, PortSide side) {
   return {.host = host, .side = side, .bottleneck = Bottleneck::kUnplanned};
@@ -333,10 +335,16 @@ void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host,
   Service* service = EndQuery(query);
   if (service == nullptr) return;
   const HostId self = services_.options.host;
-  service->demoted_share += (1 - service->demoted_share) / kOverloadTuning.count_window;
-  const bool is_same_host = std::exchange(service->demoting_host, demoting_host) == demoting_host &&
-                            demoting_host != self;
-  service->same_host_demotion_count = is_same_host ? service->same_host_demotion_count + 1 : 0;
+  const double window = kOverloadTuning.count_window;
+  const HostId last_host = std::exchange(service->demoting_host, demoting_host);
+  if (demoting_host != self && service->demoted_share < kForgottenDemotionCount / window) {
+    service->same_host_demotion_count = static_cast<uint64_t>(window);  // No other is recent.
+  } else if (demoting_host != self && demoting_host == last_host) {
+    ++service->same_host_demotion_count;
+  } else {
+    service->same_host_demotion_count = 0;
+  }
+  service->demoted_share += (1 - service->demoted_share) / window;
   const Duration remote_delay =
       delays.empty()
           ? Duration::zero()
@@ -358,7 +366,7 @@ void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host,
     service->SetLateHosts(self, delay, delays);
   }
   // No single other host decides the lead's sample.
-  AddSamples(query, *service, is_same_host ? std::nullopt : std::optional(delay),
+  AddSamples(query, *service, service->HasOneDemotingHost() ? std::nullopt : std::optional(delay),
              std::span(&delay, 1));
 }
 

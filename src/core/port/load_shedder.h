@@ -132,7 +132,7 @@ class LoadShedder {
       return static_cast<double>(same_host_demotion_count) >= kOverloadTuning.count_window / 2;
     }
 
-    OverloadController controller;
+    OverloadController controller{HostRole::kLead};
     std::shared_ptr<const void> token = std::make_shared<char>();
     std::shared_ptr<const void> planned_token = std::make_shared<char>();
     MaxRank max_rank;  // Shed queries count too.

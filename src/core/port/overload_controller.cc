@@ -49,7 +49,7 @@ double LeadLoad::ComputeGrowth() const {
 }
 
 OverloadController OverloadController::CopyBaseline(const OverloadController& other, Time now) {
-  OverloadController controller;
+  OverloadController controller(HostRole::kParticipant);
   controller.timeout_ = other.timeout_;
   controller.standing_delay_ = controller.baseline_ = other.baseline_;
   controller.update_time_ = now - other.GetTimeUnit();
@@ -90,8 +90,11 @@ double OverloadController::ComputeTarget(const LeadLoad& load) const {
   const OverloadTuning& tuning = kOverloadTuning;
   const double target =
       std::lerp(tuning.light_user_target_queueing, tuning.target_queueing, load.user_share);
-  if (!threshold_ || !IsTransportQueue()) return target;
-  return target * std::lerp(tuning.transport_target_factor, 1.0, ComputeCountShare(running_count_));
+  if (!threshold_ || !IsOfLead() || !IsTransportQueue()) return target;
+  const double factor =
+      std::lerp(tuning.transport_target_factor, 1.0, ComputeCountShare(running_count_));
+  return std::clamp(ComputeQueueing(baseline_ + tuning.min_transport_target), factor * target,
+                    target);
 }
 
 double OverloadController::ComputeThreshold(Time now, Duration timeout,
@@ -107,7 +110,9 @@ double OverloadController::ComputeThreshold(Time now, Duration timeout,
   const double queueing = ComputeQueueing(standing_delay_);
   // The queries that this delay would make miss are shed first.
   const double further_queueing =
-      std::max(ComputeQueueingShare(standing_delay_, baseline_, timeout) - queueing, 0.0);
+      IsOfLead()
+          ? std::max(ComputeQueueingShare(standing_delay_, baseline_, timeout) - queueing, 0.0)
+          : 0;
   const double penalty = gain * (queueing - ComputeTarget(load)) +
                          kOverloadTuning.short_timeout_gain * further_queueing +
                          ComputeCountPenalty(load.running_count, running_count_);
@@ -228,7 +233,8 @@ void OverloadController::MoveThreshold(double elapsed, const DelaySample& sample
   }
   threshold_ = std::max(threshold + gain * error * elapsed,
                         std::min(threshold, sample.rank_bound - tuning.max_depth));
-  const double headroom = IsTransportQueue() ? tuning.max_transport_headroom : tuning.max_headroom;
+  const double headroom =
+      IsOfLead() && IsTransportQueue() ? tuning.max_transport_headroom : tuning.max_headroom;
   if (*threshold_ > load.max_rank_bound + headroom + tuning.running_count_gain * count_share / 2) {
     threshold_.reset();
   }

@@ -62,7 +62,7 @@ struct LeadLoad {
 
 class OverloadController {
  public:
-  OverloadController() = default;
+  explicit OverloadController(HostRole role) : role_(role) {}
   // A controller for one host of the service that `other` controls.
   static OverloadController CopyBaseline(const OverloadController& other, Time now);
 
@@ -100,6 +100,8 @@ class OverloadController {
 
  private:
   [[nodiscard]] bool IsStale(Time now) const { return now > GetExpiry(); }
+  // One host's delays are too noisy for a finer control, under which its threshold would not end.
+  [[nodiscard]] bool IsOfLead() const { return role_ == HostRole::kLead; }
   [[nodiscard]] double ComputeTarget(const LeadLoad& load) const;
   [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
   void Initialize(Time now, const DelaySample& sample);
@@ -108,6 +110,7 @@ class OverloadController {
   void UpdateBaseline(double elapsed, const DelaySample& sample);
   void MoveThreshold(double elapsed, const DelaySample& sample, const LeadLoad& load);
 
+  HostRole role_;
   Time update_time_ = Time::min();
   std::optional<double> threshold_;  // The integral term. Present while it sheds.
   double running_count_ = 0;         // `threshold_` is that of a lead with this count.

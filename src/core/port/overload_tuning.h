@@ -52,8 +52,10 @@ struct OverloadTuning {
   // The queueing that the user with the largest share is held to, and one with no share.
   double target_queueing = 0.15;
   double light_user_target_queueing = 0.6;
-  // A sample has one round trip, but a gather with large replies passes the transport twice.
+  // A sample has one round trip, but a gather with large replies passes the transport twice. The
+  // factor takes no target below a delay that jitter and wake-ups alone can cause.
   double transport_target_factor = 0.5;
+  Duration min_transport_target = 10ms;
   // The threshold falls by this much for each factor of e in the count of running queries.
   double running_count_gain = 4;
   // These two gains of the queueing halve at this lag of the feedback, up to the maximum.
@@ -70,7 +72,7 @@ struct OverloadTuning {
   double max_depth = 4.6;
   double max_headroom = 1;
   // A queue with this share in the transport also binds the user's stored coflows. Those have
-  // higher ranks, so its threshold needs more headroom.
+  // higher ranks, so a lead's threshold needs more headroom.
   double min_transport_share = 0.25;
   double max_transport_headroom = 4;
   // A stored flow takes as much CPU time as this many calls.

@@ -52,7 +52,7 @@ void ThresholdTable::HandleFrame(HostId peer, const ThresholdFrame& frame) {
 
 void ThresholdTable::MergeFrame(const ThresholdScope& scope, const ThresholdFrame& frame) {
   const Time now = services_.now;
-  OverloadController heard;
+  OverloadController heard(scope.role);
   heard.SetState(frame.state, now - frame.age_ms * 1ms - services_.socket_delay);
   const OverloadController* known = Find(scope);
   const bool is_newer = known == nullptr || heard.GetUpdateTime() > known->GetUpdateTime();

@@ -58,7 +58,7 @@ class ThresholdTable {
 
  private:
   struct Entry {
-    OverloadController controller;
+    OverloadController controller{HostRole::kLead};
     HostId author = kUnknownHost;  // The host that last updated it.
     // Until then other hosts may hold its last threshold, and need its state.
     Time threshold_expiry = Time::min();
