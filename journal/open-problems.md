@@ -92,6 +92,8 @@ These come from reading the code, and have no test yet.
 ## Shards and versions
 
 - Nested gathers choose among the versions with the most shards, so a new version with more shards [ignores its weight](tree-version.md#coverage) unless the aggregators have versions. Their least canary share is about 0.4%.
+- **Two of the first 1,900 seeds of the `shards` campaign from 910000 fail its `progress` check:** 910960 and 911904. Both have joiners and no faults, and some queries get no reply before their deadline. No reply was wrong.
+  The cause is not known. The run was at a commit just before the joiners were merged, so the seeds may differ now.
 - A later phase passes only the name of a version, so it can use the first version of a service that had none in the earlier phase.
 - A nested gather that runs on another node than its parent chooses no version, and does not report that, so its siblings can still choose one.
 - The gRPC bridge does not link a server's gathers to its call, so a middle tier must pass the version itself.
