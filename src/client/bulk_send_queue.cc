@@ -45,6 +45,7 @@ void BulkSendQueue::AddRequest(uint64_t request_id, const ClientRequest& request
     // A larger payload is passed as a descriptor.
     if (send->payload->GetSize() <= ipc::kMaxInlineBytes) entry.size += send->payload->GetSize();
     entry.timeout = send->spec.timeout;
+    entry.is_send = true;
   }
   entries_.push_back(entry);
   queued_bytes_ += entry.size;
@@ -72,6 +73,11 @@ std::vector<uint64_t> BulkSendQueue::TakeBurst(Time now) {
   has_entries_ = !entries_.empty();
   burst_start_time_ = now;
   return request_ids;
+}
+
+void BulkSendQueue::MoveSendsToEnd() {
+  std::stable_partition(entries_.begin(), entries_.end(),
+                        [](const Entry& entry) { return !entry.is_send; });
 }
 
 void BulkSendQueue::Clear() {

@@ -34,6 +34,8 @@ class BulkSendQueue {
     next_time_ = {};
     max_pause_ = {};
   }
+  // For a close, which fails the Sends anyway, and writes only what the socket takes at once.
+  void MoveSendsToEnd();
   void Clear();
 
  private:
@@ -41,6 +43,7 @@ class BulkSendQueue {
     uint64_t request_id;
     uint64_t size;
     Duration timeout;
+    bool is_send = false;
   };
 
   std::atomic<Time> query_time_ = Time::min();

@@ -144,8 +144,11 @@ void DaemonConnection::Close() {
 
 void DaemonConnection::CloseOnLoop() {
   AcceptSubmissions();
-  bulk_sends_.StopPausing();
-  WriteBacklog();
+  bulk_sends_.MoveSendsToEnd();
+  do {
+    bulk_sends_.StopPausing();
+    WriteBacklog();
+  } while (bulk_sends_.IsActive() && socket_ && !is_write_blocked_ && !is_write_needed_);
   is_closed_ = true;
   verifier_stop_.request_stop();
   if (batch_handler_ != nullptr) (*std::exchange(batch_handler_, nullptr))(MakeClosedError());
