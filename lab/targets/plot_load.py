@@ -48,7 +48,8 @@ CHARTS = {
         "Queries whose shards compute, on 128 simulated hosts",
         "Offered utilization of the workers, %",
         (0.5, 0.7, 0.85, 1, 1.3, 2),
-        lambda load: f"--workload compute --hosts 128 --link-mbps 10000 --duration-s 3 --load {load}",
+        lambda load: "--workload compute --hosts 128 --link-mbps 10000 --duration-s 3"
+        f" --load {load}",
         lambda _, result: float(100 * result["workers"]["offered_utilization"]),
         {
             "coflow": [""],
