@@ -224,6 +224,7 @@ These come from reading the code, and have no test yet.
   socket is not nested: the server has to pass on its own deadline and cancellation.
 - The bridge does not use gRPC's health service, so a server that accepts connections counts as reachable.
 - The template unit is checked with `systemd-analyze`, but has not been started under systemd.
+- **The manual has 63,000 words, against an aim of 45,000.** The pages for users and operators have about half of them. The others describe internals, the lab and measurements.
 
 ## Dask
 

@@ -1,4 +1,4 @@
-// The bodies of frames. docs/api.md describes the exchange.
+// The bodies of frames. docs/architecture.md describes the exchange.
 #pragma once
 
 #include "base/requests.h"
