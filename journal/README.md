@@ -144,6 +144,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [The Python binding](python-binding.md)
 - [The Java binding](java-binding.md)
 - [The Go binding](go-binding.md)
+- [The memory of open clients](memory-of-open-clients.md)
 - [The queue of a Python service, and other faults of the bindings](binding-queues.md)
 - [Metadata and shard ids](request-metadata.md)
 - [Stopping without a failed query](graceful-stop.md)

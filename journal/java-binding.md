@@ -51,7 +51,7 @@ Replies from arrays cost 1.53 times the CPU time, embedded, with three allocatio
 The first two runs limited the growth of the resident size to 64 MiB, and one of them failed with 69 MiB. That size includes fragmentation and the JVM's code, so the soak now limits the growth of `malloc`'s bytes in use, to 16 MiB. Both later runs passed: they ended at 57 MB after `close`, where an idle JVM has 53 MB.
 A separate run with 1,600 connections and 160 embedded nodes, each of which served and gathered, changed that figure by less than 0.2 MB.
 
-While the soak's four long-lived clients were open, the bytes in use did grow, from 71 MB to about 91 MB, and by about 1.3 MB a minute at the end. `close` freed that memory. Most of it belongs to the embedded node, which held 15 MB after 20 s and 23 MB after 170 s, while a client of a daemon held up to 1.3 and 3 MB. Whether it is bounded is an open question. `heaptrack` cannot answer it, because its unwinder crashes in the JVM's compiled code.
+While the soak's four long-lived clients were open, the bytes in use grew from 71 MB to about 91 MB, which the check after `close` could not see. [Bounded caches](memory-of-open-clients.md) cause that, and the soak now limits it too.
 
 ## Lucene
 

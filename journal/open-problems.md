@@ -206,7 +206,8 @@ These come from reading the code, and have no test yet.
   [An earlier commit](baseline.md#release-050) met the target on a quiet host.
 - Embedded nodes carried 1.95 times gRPC's flows of 1 KB per CPU-second, against a target of 2, which 0.4.0 met.
 - [Java](java-binding.md) with embedded nodes takes up to 1.35 times the CPU time of C++ for small replies, and up to 1.65 times its p50 for large ones, against a target of 1.2.
-- In the [Java soak](java-binding.md#the-soak), the native memory of the long-lived clients grew by about 1.3 MB a minute until `close` freed it. The cause is unknown.
+- The live bytes of open clients [reach a plateau](memory-of-open-clients.md), but nothing checks fragmentation, and no profiled run was longer than 26 minutes. Under the Java soak, a daemon has about 21 MiB of live bytes,
+  but had 101 MB resident after 4 minutes and 103 MB after 8.
 - [Go](go-binding.md#what-missed) takes 1.6 to 1.9 times the CPU time of C++ for small replies, against a target of 1.5. For 8 replies of 4 MB on an unlimited link, direct gRPC has 0.4 of the p50 of Go or C++.
 - The dashboard's queries are tested against Prometheus, but no Grafana has rendered it, because neither Debian nor conda-forge had a package.
 - Gathers wait for a restarting daemon only as long as their timeout. A daemon that recovers a large log takes longer.
