@@ -92,7 +92,6 @@ These come from reading the code, and have no test yet.
 ## Shards and versions
 
 - Nested gathers choose among the versions with the most shards, so a new version with more shards [ignores its weight](tree-version.md#coverage) unless the aggregators have versions. Their least canary share is about 0.4%.
-- **Two of the first 1,900 seeds of the `shards` campaign from 910000 fail its `progress` check:** 910960 and 911904. Both have joiners and no faults, and some queries get no reply before their deadline. No reply was wrong.
   The cause is not known. The run was at a commit just before the joiners were merged, so the seeds may differ now.
 - A later phase passes only the name of a version, so it can use the first version of a service that had none in the earlier phase.
 - A nested gather that runs on another node than its parent chooses no version, and does not report that, so its siblings can still choose one.
@@ -190,7 +189,9 @@ These come from reading the code, and have no test yet.
 
 - A deploy that restarts 2,000 joiners in a minute takes 46 datagrams a second a host, but 4,000 on a single seed, which serves every load. The handshakes of their leads are extra.
 - Every host gets every record, four times. Records of several KiB that change often would exceed those rates.
-- The record of a dead host counts in the choice of a version until it expires, about 10 s later.
+- The record of a dead host counts in the choice of a version until it expires, about 10 s later. So the `shards` campaign waits that long before its trees must succeed.
+  During that wait, trees failed in 11 of 300 seeds from 910000, each only while a directory still listed a joiner's former id.
+- A joiner that changes its id holds its gathers by shard id for [1.26 s more](bugs/bug-1620-rejoined-host-loads-from-one-contact.md) for each silent contact that it tries to load from.
 - An active directory never becomes inactive again, unless all hosts restart at once.
 - A host keeps about 400 bytes for each joiner id that it has met, since its replay protection needs them.
 

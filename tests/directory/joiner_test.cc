@@ -77,6 +77,19 @@ TEST_F(DirectoryTest, JoinerWithTheIdOfARunningOneTakesAnother) {
   ExpectCompleteGather(GetMachine(7), MakeShardIds(10));
 }
 
+// After a change of its id, a joiner's seeds are its former contacts, whose ids can be outdated.
+TEST_F(DirectoryTest, JoinerLoadsFromAnotherSeedIfTheLastOneIsSilent) {
+  Start({.listed_count = 4}, 4);
+  ServeOwnShards();
+  network->RunFor(1s);
+  GetMachine(7).Stop();
+  Machine& joiner = network->AddMachine();
+  joiner.Join(&GetMachine(0));
+  joiner.ContactSeed(GetMachine(7));
+  EXPECT_TRUE(WaitUntilConverged(2s)) << DescribeViews();
+  ExpectCompleteGather(joiner, MakeShardIds(7));
+}
+
 // A seed that is a joiner does not know the cluster file, and can offer one of its ids.
 TEST_F(DirectoryTest, JoinerNeverAnswersForAListedHostThatIsDown) {
   Start({.listed_count = 4});

@@ -65,9 +65,11 @@ void Directory::HandlePullEnd(PullResult result) {
   if (IsLoaded()) return;
   if (result == PullResult::kComplete || load_attempt_count_ == kMaxLoadAttemptCount)
     return FinishLoad();
-  // The records so far name other sources.
-  if (result == PullResult::kFailed && rings_.GetHostCount() > 0)
-    load_source_ = rings_.GetSuccessor(load_attempt_count_ % kRingCount);
+  // The records so far name other sources. Without any, only the other seeds are known.
+  if (result == PullResult::kFailed) {
+    load_source_ = rings_.GetHostCount() > 0 ? rings_.GetSuccessor(load_attempt_count_ % kRingCount)
+                                             : table_.GetNextSeed(load_source_);
+  }
   load_timer_.Set(services_.now + kLoadRetryDelay);
 }
 

@@ -34,6 +34,12 @@ class HostTable {
     seeds_.insert(host);
     if (!store_.IsLive(host)) lost_hosts_.insert(host);
   }
+  // The seed after `host`, in cyclic order of their ids, or `host` itself if there are no seeds.
+  [[nodiscard]] HostId GetNextSeed(HostId host) const {
+    if (seeds_.empty()) return host;
+    const auto next = seeds_.upper_bound(host);
+    return next != seeds_.end() ? *next : *seeds_.begin();
+  }
   // Draws a lost host to contact, or none. All hosts together draw each a few times as often as
   // one host calls this.
   std::optional<HostId> DrawLostHost();
