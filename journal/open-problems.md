@@ -120,7 +120,6 @@ These come from reading the code, and have no test yet.
 - **With `search` through 2,000 daemons, 89% to 93% of the gathers and at most 45% of the stored coflows are on time.** At twice the rate fewer gathers complete than at the normal one, and at five times almost none,
   since no stored coflow is then shed. A shuffle of 80 GB cost the gathers 3 points; see [the runs](search-on-machines.md#the-third-question).
 - The start of a shuffle in a separate job, whose client is [not paced](shuffle-start.md), probably costs the gathers of its senders a few points for a second.
-- The script `store/many_segments_block_full_disk` waits for 1,300 segments of 64 KiB, and its load now [gets larger ones](stored-flow-cost.md#changes). It ran for 520 s without reaching its trigger, and needs another way to make a log of that many segments.
 - A client that closes while large bulk `Send`s are [paced](shuffle-start.md) can drop a lazy release that follows them, for longer after the call than without the pacing.
 - A flow of a stored fan-out [still costs](stored-flow-cost.md#what-stands-in-the-way) 11 datagrams and up to three syncs.
 - During a rolling upgrade from 0.6.0, 29% of the stored coflows were refused. On one machine that [happens only under overload](upgrade-refusals.md), where a mixed cluster can shed more than 0.6.0 alone.
