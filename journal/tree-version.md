@@ -62,4 +62,25 @@ Where no root compares the siblings, they may not use the exception: below a nes
 
 The `shards` campaign now runs random trees over services that keep changing their versions. If a use without a version is not recorded, all of 60 seeds find a mixed tree. With the bindings, none of 300 does.
 
-**What remains.** A later phase passes only the name of the version, so it can use the first version of a service that had none in the earlier phase. An aggregator of 0.6.0 reports nothing, and is recognized only by its siblings' reports.
+## Nested gathers on another node
+
+A node that does not find the parent forbids the choice, but the parent's node did not learn of that gather, and reported nothing ([K1640](bugs/bug-1640-remote-nested-gather-mixes-versions.md)). Only the library sees both nodes.
+
+| Option | Why not |
+|---|---|
+| Refuse such a gather | Programs of 0.6.0 do this without versions |
+| Refuse it if its service has versions | The node's directory can be older than the sibling's |
+| The answer carries the bindings that the other node has reported | It is more exact, but a daemon of 0.6.0 reports none, and each report would have to reach the parent before the results do |
+| **The answer carries the parent's version with `ForbidChoice`** | Chosen, and the only one built. It binds services that the gather has not called, which can fail a call, but cannot mix |
+
+## What remains
+
+A later phase passes only the name of the version, so it can use the first version of a service that had none in the earlier phase.
+
+An aggregator of 0.6.0 reports nothing. A lead infers its nested gathers only when another reply of the same gather adds a binding, and the lead already knows that host's release. So its unversioned replies can mix with a version if:
+
+- no other reply of that gather reports a binding, and another branch of the tree uses the version;
+- the tree has bound the service to its version before;
+- the lead has had no datagram from that host when the sibling's reply arrives.
+
+A library of 0.6.0 does not report a nested gather on another node either. The upgrade steps therefore introduce versions last.

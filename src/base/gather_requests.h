@@ -137,6 +137,8 @@ struct AnswerRequest {
   Result<PayloadRef> result;
   Time end_time;             // When the handler answered.
   bool is_declined = false;  // Only with an error; see Request::Decline.
+  // What the nested gathers may have used that ran on another node, or as another user.
+  std::optional<TreeVersion> remote_tree_version;
 };
 
 // Frees the worker of a call whose handler has returned without an answer. Only a registration with

@@ -177,6 +177,7 @@ GatherHandle Client::Impl::StartGather(const GatherOptions& options, ReplyCallba
     return {};
   }
   request.requests = std::move(*payloads);
+  if (parent) ServiceRunner::RecordNestedGather(*parent, request, *connection);
   auto is_cancelled = observer.GetCancelFlag();
   const uint64_t request_id =
       connection->Submit(std::move(request), std::move(observer), needs_notice);

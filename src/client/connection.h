@@ -66,6 +66,12 @@ class DaemonConnection final : public EventHandler,
   // zero if it arrived before `min_time`.
   [[nodiscard]] Duration GetCallbackDelay(Time min_time) const;
   [[nodiscard]] HostId GetHostId() const { return host_; }
+  [[nodiscard]] bool SupportsShardIds() const { return supports_shard_ids_; }
+  // Whether both are connected to one incarnation of a node, as one user.
+  [[nodiscard]] bool SharesNodeAndUser(const DaemonConnection& other) const {
+    return this == &other ||
+           (host_ == other.host_ && boot_id_ == other.boot_id_ && owner_uid_ == other.owner_uid_);
+  }
   [[nodiscard]] std::filesystem::path GetSocketPath() const { return socket_path_.Resolve(); }
   [[nodiscard]] const AdmissionGate& GetAdmissionGate() const { return admission_gate_; }
   // Fails while the daemon is unreachable.

@@ -44,6 +44,7 @@ struct Request::State {
   const Buffer payload;
   const ServiceCall call;
   Time start_time;
+  std::atomic<bool> has_remote_gathers = false;  // See AnswerRequest::remote_tree_version.
   // The service's mutex guards changes of the following.
   std::atomic<bool> is_cancelled = false;
   bool holds_worker = false;
@@ -100,6 +101,15 @@ const ServiceCall& ServiceRunner::GetCall(const Request& request) { return reque
 
 const RequestHeader& ServiceRunner::GetHeader(const Request& request) {
   return *request.state_->header;
+}
+
+void ServiceRunner::RecordNestedGather(const Request& parent, const GatherRequest& gather,
+                                       const DaemonConnection& connection) {
+  Request::State& state = *parent.state_;
+  const bool starts_own_tree =
+      gather.version && (gather.version->empty() || *gather.version != state.call.version);
+  if (!starts_own_tree && !connection.SharesNodeAndUser(*state.service->connection_))
+    state.has_remote_gathers = true;
 }
 
 void ServiceRunner::Register(ServeRequest request) {
@@ -323,6 +333,9 @@ void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> re
                        .result = std::move(result),
                        .end_time = Clock::now(),
                        .is_declined = is_declined};
+  // A node that does not find the parent of a gather applies ForbidChoice to the parent's version.
+  if (call.has_remote_gathers && connection_->SupportsShardIds())
+    answer.remote_tree_version.emplace(call.call.version).ForbidChoice();
   if (auto valid = Validate(answer); !valid) answer.result = tl::unexpected(valid.error());
   if (answer.result) answer.checksum = ComputeChecksum((*answer.result)->GetResidentBytes());
   const bool is_short = answer.end_time - answer.start_time < kMaxBatchedHandlerTime;

@@ -85,6 +85,10 @@ class ServiceRunner final : public BlockingTask,
   static uint64_t GetCallId(const Request& request);
   static const ServiceCall& GetCall(const Request& request);
   static const RequestHeader& GetHeader(const Request& request);
+  // Call it before `connection` submits `gather`, which is nested in `parent`. If the parent's node
+  // cannot see that gather, the answer tells it which versions the gather may have used.
+  static void RecordNestedGather(const Request& parent, const GatherRequest& gather,
+                                 const DaemonConnection& connection);
 
  private:
   void EnqueueCall(ServiceCall call);

@@ -150,6 +150,8 @@ void SerializeBody(Codec& codec, AnswerRequest& request) {
     request.end_time = end_time;
     request.is_declined = !request.result && end_time == request.start_time - Duration(1);
   }
+  std::optional<TreeVersion>& version = request.remote_tree_version;
+  if (HasTrailingFields(codec, version.has_value())) codec(version ? *version : version.emplace());
 }
 
 template <typename Codec>

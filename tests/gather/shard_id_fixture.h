@@ -53,11 +53,13 @@ class ShardIdTest : public GatherTest {
                 [&process](const NodeReply& reply) { RecordResult(process, reply); });
     return WaitForResult(process);
   }
-  void SendAnswer(const Process& process, const ServiceCall& call, std::string_view text) {
+  void SendAnswer(const Process& process, const ServiceCall& call, std::string_view text,
+                  const std::optional<TreeVersion>& remote_tree_version = std::nullopt) {
     SimulatedHost& host = cluster->GetHost(process.host);
     const PayloadRef payload = MemoryPayload::Copy(AsBytes(text));
     host.Submit(AnswerRequest{call.call_id, host.GetLocalTime() - process.handler_time,
-                              ComputePayloadChecksum(payload), payload, host.GetLocalTime()},
+                              ComputePayloadChecksum(payload), payload, host.GetLocalTime(),
+                              /*is_declined=*/false, remote_tree_version},
                 nullptr);
   }
 

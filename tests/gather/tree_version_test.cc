@@ -10,6 +10,7 @@ namespace {
 class TreeVersionTest : public ShardIdTest {
  protected:
   static constexpr HostId kShardHost = 3;
+  static constexpr HostId kRemoteHost = 4;
 
   void SetUp() override { StartCluster({.host_count = 5}); }
   void StartAggregators(const std::string& version) {
@@ -22,11 +23,14 @@ class TreeVersionTest : public ShardIdTest {
         request.deadline = call.deadline;
         InheritPriority(call, request);
         change_request(id, request);
-        cluster->GetHost(process.host).Submit(request, [=, this, &process](const NodeReply& reply) {
+        const HostId host = id == remote_shard_id ? kRemoteHost : process.host;
+        std::optional<TreeVersion> remote_version;
+        if (host != process.host) remote_version.emplace(call.version).ForbidChoice();
+        cluster->GetHost(host).Submit(request, [=, this, &process](const NodeReply& reply) {
           if (const auto* error = std::get_if<Error>(&reply))
             return SendAnswer(process, call, error->message);
           for (const ShardResult& result : std::get<GatherProgress>(reply).results)
-            SendAnswer(process, call, GetText(result));
+            SendAnswer(process, call, GetText(result), remote_version);
         });
       };
     }
@@ -56,6 +60,7 @@ class TreeVersionTest : public ShardIdTest {
   }
 
   std::function<void(uint64_t, GatherRequest&)> change_request = [](uint64_t, GatherRequest&) {};
+  std::optional<uint64_t> remote_shard_id;  // Its aggregator gathers through kRemoteHost.
 };
 
 TEST_F(TreeVersionTest, SiblingsDrawTheSameVersionByWeight) {
@@ -175,6 +180,32 @@ TEST_F(TreeVersionTest, AGatherWhoseParentIsUnknownNeedsTheVersionOfItsParent) {
   change_request = [](uint64_t /*id*/, GatherRequest& request) { request.parent_call_id += 1000; };
   EXPECT_THAT(GetText(RunGather(MakeRootRequest()).results.at(0)),
               testing::HasSubstr("no host serves version \"v1\""));
+}
+
+// K1640. The aggregator of shard 1 replies first or last.
+TEST_F(TreeVersionTest, ANestedGatherOnAnotherNodeUsesTheVersionOfItsSibling) {
+  remote_shard_id = 1;
+  for (const bool is_remote_reply_first : {true, false}) {
+    SetUp();
+    Process& unversioned = Register(kShardHost, {.shard_ids = {0, 1}, .weight = 0});
+    Process& versioned = Register(kShardHost, {.shard_ids = {0, 1}, .version = "v1"});
+    (is_remote_reply_first ? versioned : unversioned).handler_time = 5ms;
+    StartAggregators(kAnyVersion);
+    const Observation& seen = RunGather(MakeRootRequest());
+    EXPECT_EQ(GetText(seen.results.at(0)), is_remote_reply_first ? "0@" : "0@v1");
+    EXPECT_EQ(GetText(seen.results.at(1)), is_remote_reply_first ? "1@" : "1@v1");
+    EXPECT_EQ(GetLeadMetrics().version_conflicts, 1);
+  }
+}
+
+TEST_F(TreeVersionTest, ANestedGatherOnAnotherNodeThatContradictsItsTreeFailsItsParent) {
+  remote_shard_id = 1;
+  Register(kShardHost, {.shard_ids = {0, 1}, .weight = 0}).handler_time = 5ms;
+  Register(kShardHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartAggregators("");
+  const Observation& seen = RunGather(MakeRootRequest());
+  EXPECT_EQ(GetText(seen.results.at(0)), "0@v1");
+  EXPECT_THAT(GetText(seen.results.at(1)), testing::HasSubstr("on another node"));
 }
 
 // However the uses are divided among two subtrees, and whether or not their lists overflow.

@@ -350,6 +350,15 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   if (!answer.is_declined) call.failed_run = FailedRun::kReturned;
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return HandleFailedAnswer(call, reply.error(), answer.is_declined);
+  if (answer.remote_tree_version) {
+    if (!call.tree_version) call.tree_version = std::make_shared<TreeVersion>();
+    call.has_nested_gathers = true;
+    if (!call.tree_version->TryMerge(*answer.remote_tree_version)) {
+      return FailCall(call, {ErrorCode::kConflict,
+                             "a nested gather that ran on another node than its parent may have "
+                             "used other versions than the rest of its tree"});
+    }
+  }
   if (auto room = quota_.MakeRoomForReply(call.spec.owner_uid, (*reply)->GetSize()); !room)
     return FailCall(call, room.error());
   calls_.Finish(call, CallState::kAnswered);
