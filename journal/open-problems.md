@@ -21,15 +21,15 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 
 ## Witnesses and the checker
 
-- **The full campaign last ran at commit 6947e8a0,** before the placement by racks, the fixes of its own failures and the new data path; see [the counts](../docs/promise-checks.md#results).
+- **The full campaign has not run on one commit of 0.7.0.** Five of its nine mixes had only 400 to 3,800 of their 5,000 seeds, and the last commit 1,300 seeds in all; see [the counts](../docs/promise-checks.md#results). Most planted bugs last ran at commit a54c157.
   The simulator excuses `data_loss` under a wrong `removed_host_ids` if no listed host has a copy.
 - `check_history.py` does not know the fault model's exception, which a restore by `rsync` can [rarely meet](directory-id.md#what-remains). It also reports `G6 handler ran twice` if a paused shard
   reads the requests of two incarnations of a lead after the pause, as in seed 31417 of `upgrade` on three hosts.
 - `OverloadTest.RetransmissionsDoNotAddToTheOverload` is close to its floor of 5 of 231 coflows. With 14 CPU times from 119.5 to 121 µs, its `crossed` run completed 4 to 26 before the `recovery_id` and 2 to 23 after, 11 on average both times.
-- All of `tests/reproductions` last ran at commit 2195cb4b, on an overloaded machine. Six scripts failed there that are no known issues, and 0.6.0 behaved alike in paired runs of five.
+- All of `tests/reproductions` last ran at commit 9944feb0. The scripts in `store`, `history`, `operations` and `connectors` have since run only for the severe bugs. `history/shed_read_names_no_missing_flow` misses its trigger in most runs.
   On a quarter of a CPU, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2,200 of 3,000 gathers where 0.6.0 sheds 1,300. Both are then overloaded: 36 and 340 completed, against 254 and 356.
-- **The [check with an operator](operator-check.md) passed only 21 of 28 runs,** on a loaded machine and at commits up to 43401135. Two failures were K1411, four had late notices, and one is the gap in the checker above. Repeat it on a quiet machine.
-  Three runs on loaded machines have had undiagnosed priority splits of 0.4 to 0.5 s.
+- Three earlier runs of the [check with an operator](operator-check.md) had undiagnosed priority splits of 0.4 to 0.5 s on loaded machines. None recurred [before 0.7.0](release-checks.md).
+- `coflow bench --faults random` and `lab/audit` have no operator, so they fail if a host needs `coflow recover`, or a drain `coflow orphans prune`.
 - A drain that starts as a tenth of the fleet fails ends within 10 s on only half of the hosts, and `init` is refused if 8,000 of 10,000 listed hosts have never run; see [voter-placement.md](voter-placement.md).
 - Clusters of up to eight unlabelled hosts, and the scenario tests, keep the id order of voters.
 - On a new directory that has caught up, `recover` can ask for a restart with a message that wrongly says that other hosts have later facts.
@@ -60,7 +60,7 @@ These come from reading the code, and have no test yet.
 
 ## The independent check
 
-- It last ran on 0.5.0, at commit 2040451, where seed 33 passed on 16 machines with power loss. It has not run on later commits, the first of which reverts that commit's change.
+- On separate machines it last ran on 0.5.0, at commit 2040451, where seed 33 passed on 16 machines with power loss.
 - It is written in Python, so it checks neither the notices of C and C++ jobs under default settings nor that no reply callback starts late.
 
 ## Workers and replicas
