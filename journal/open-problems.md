@@ -94,7 +94,7 @@ These come from reading the code, and have no test yet.
 - Nested gathers choose among the versions with the most shards, so a new version with more shards [ignores its weight](tree-version.md#coverage) unless the aggregators have versions. Their least canary share is about 0.4%.
   The cause is not known. The run was at a commit just before the joiners were merged, so the seeds may differ now.
 - A later phase passes only the name of a version, so it can use the first version of a service that had none in the earlier phase.
-- An aggregator of 0.6.0 does not report its nested gathers, so another branch of its tree can use a version. Only the order of the upgrade prevents that; see [the cases](tree-version.md#what-remains).
+- An aggregator of 0.6.0 does not report its nested gathers, so another branch of its tree can use a version ([K1641](bugs/bug-1641-old-aggregator-mixes-versions.md)). Only the order of the upgrade prevents that; see [the cases](tree-version.md#what-remains).
 - The gRPC bridge does not link a server's gathers to its call, so a middle tier must pass the version itself.
 
 ## Overload

@@ -77,7 +77,7 @@ A node that does not find the parent forbids the choice, but the parent's node d
 
 A later phase passes only the name of the version, so it can use the first version of a service that had none in the earlier phase.
 
-An aggregator of 0.6.0 reports nothing. A lead infers its nested gathers only when another reply of the same gather adds a binding, and the lead already knows that host's release. So its unversioned replies can mix with a version if:
+An aggregator of 0.6.0 reports nothing. A lead infers its nested gathers only when another reply of the same gather adds a binding, and the lead already knows that host's release. So its unversioned replies can mix with a version ([K1641](bugs/bug-1641-old-aggregator-mixes-versions.md)) if:
 
 - no other reply of that gather reports a binding, and another branch of the tree uses the version;
 - the tree has bound the service to its version before;
