@@ -69,3 +69,11 @@ No gather failed beyond the background rate. Stored coflows were refused for the
 
 Queries now overtake a shuffle's Sends in the job's socket, receivers no longer delay their syncs, and an overload of gathers sheds stored coflows too. One machine shows each gain, but has no tunnel whose queue eight hosts share.
 Does the goodput now hold at two and five times the rate on 2,000 hosts, and what does the start of the shuffle cost?
+
+At commit fa81eec4, on a quiet cluster, 2,350, 3,330 and 3,390 gathers a second were on time at one, two and five times the rate. The shuffle took 23 s without faults, and cost the gathers under a point.
+Stored coflows from 100 ms had 38% on time, and 77% with `--recomputable`, so on this build the syncs and witnesses do matter. Two runs had one [late demotion](bugs/bug-1564-demotion-delivered-after-deadline.md) each.
+
+## The sixth question
+
+What are the figures of the release, beside 0.6.0 and bare UDP? The thresholds have changed since, the overload has run for only 10 s, and the new shuffle has not met a fault.
+On 16 machines, does a rolling upgrade refuse more stored coflows than a rolling restart of 0.6.0 does?
