@@ -120,8 +120,9 @@ Result<> Directory::SetRegistration(uint64_t id, ShardRegistration registration)
   });
 }
 
+// A stop does not wait for its publication, so local look-ups must show it at once.
 void Directory::RemoveRegistration(uint64_t id) {
-  if (own_record_.RemoveRegistration(id)) own_record_.HandleChange();
+  if (own_record_.RemoveRegistration(id)) own_record_.Store();
 }
 
 void Directory::HandleLabels() {
