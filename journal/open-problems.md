@@ -65,8 +65,8 @@ These come from reading the code, and have no test yet.
 
 ## Workers and replicas
 
-- **On 2,000 quiet hosts with three replicas, coflow misses 0.8 to 1.2 times as many gathers as bare UDP,** against a target of 0.5. One replica is within 5 points there.
-  On a noisy cluster it was 45 to 55 points below bare UDP before the grant of a reply was lengthened, and has not been measured on one since; see [the runs](search-on-machines.md).
+- **On 2,000 hosts with three replicas, coflow has half of bare UDP's misses only on noisy machines,** and about as many on quiet ones; see [what stands in the way](where-the-time-goes.md#what-stands-in-the-way).
+- **With one replica, it is 12 to 46 points below bare UDP on noisy machines,** and within 5 on quiet ones; see [the runs](search-on-machines.md#the-sixth-question).
 - In the simulator's model of slow wake-ups, one replica has 41% on time against about 50% for bare UDP. Second grants for large replies cost 3 of those points; see [needless-shedding.md](needless-shedding.md).
 - A slow host's first large gather still blocks the calls of other leads, as does every one while over a tenth of the hosts are late. Reading requests before replies would end that.
 - A noisy fleet at ten times its load needs 1 to 1.5 s to start shedding, in the simulator. The leads of stored coflows still share their evidence against a host, so a slow one can get those shed needlessly.
@@ -101,7 +101,6 @@ These come from reading the code, and have no test yet.
 
 - **Two of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets.** Over five runs on a heavily loaded machine, the medians of `shared-cpu` were 79, 72 and 78, and those of `every-cpu` 75, 53 and 32.
   `every-cpu` [oscillates](mixed-overload.md#what-failed), and three of its five runs had not recovered after 1 s. `receiver-cpu` had 114, 106 and 98 over three runs. The stored rows have not been measured since 0.5.0.
-- In a fleet at five times its rate, the goodput [falls by a third within 7 s](mixed-overload.md#on-2000-hosts), probably because the baseline absorbs the kept queue. No longer run was made.
 - An expiry after withheld grants counts as a plan's victim, and so can start shedding, which narrows the rule that a planned wait is no sign of congestion. That change and the one for a full socket have no tests.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
@@ -117,8 +116,8 @@ These come from reading the code, and have no test yet.
 - The controller's constants were chosen partly on `SheddingTest` and `CapacityTest`, so those tests are no independent evidence for it.
 - In the simulator, stored coflows keep only 27% to 65% of the capacity when every CPU is overloaded.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
-- **With `search` through 2,000 daemons, 89% to 93% of the gathers and at most 45% of the stored coflows are on time.** At twice the rate fewer gathers complete than at the normal one, and at five times almost none,
-  since no stored coflow is then shed. A shuffle of 80 GB cost the gathers 3 points; see [the runs](search-on-machines.md#the-third-question).
+- **With `search` through 2,000 daemons, 74% of the gathers and under 1% of the stored coflows are on time on noisy machines.** On quiet ones, a slightly earlier build had 88% to 91%, and 38% to 40%.
+  A shuffle of 80 GB cost the gathers 5 to 12 points on the first, and under one on the second; see [the runs](search-on-machines.md#the-fifth-question).
 - The start of a shuffle in a separate job, whose client is [not paced](shuffle-start.md), probably costs the gathers of its senders a few points for a second.
 - A client that closes while large bulk `Send`s are [paced](shuffle-start.md) can drop a lazy release that follows them, for longer after the call than without the pacing.
 - A flow of a stored fan-out [still costs](stored-flow-cost.md#what-stands-in-the-way) 11 datagrams and up to three syncs.

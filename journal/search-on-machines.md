@@ -49,7 +49,7 @@ Without those four records there is no split. Probes now count only after the fi
 A reply's grant now outlasts most stalls, and a gather is shed only if all replicas of a shard are overloaded. Does one replica now come close to bare UDP, do priorities still converge within 200 ms,
 and what do the shuffle and its faults cost the queries when no machine is saturated by the layout?
 
-The [performance page](../docs/performance-machines.md#2000-hosts-on-250-machines) has the figures. This cluster was quiet, so they do not show that the longer grant has closed the gap on a noisy one.
+The figures are [at the end](#the-sixth-question). This cluster was quiet, so they do not show that the longer grant has closed the gap on a noisy one.
 
 - **The first runs of `search` were spoiled.** One VM's tunnel had saturated, so that its sends were up to 50 s late, and a second followed at five times the rate. The tunnels stayed saturated while their daemons ran.
   Whether our traffic to a nearly silent machine keeps it so is not known. A new cluster accepts no stored coflow until every host has responded, so the first shuffle never started. I replaced both VMs and ran again.
@@ -77,3 +77,14 @@ Stored coflows from 100 ms had 38% on time, and 77% with `--recomputable`, so on
 
 What are the figures of the release, beside 0.6.0 and bare UDP? The thresholds have changed since, the overload has run for only 10 s, and the new shuffle has not met a fault.
 On 16 machines, does a rolling upgrade refuse more stored coflows than a rolling restart of 0.6.0 does?
+
+The [performance page](../docs/performance-machines.md) has the figures. This cluster was noisy, where the previous one was quiet, so they are not a comparison of the two builds.
+
+- **The goodput held** for 17 s at five times the rate, without the drift that the shorter run had suggested.
+- **The longer grant has not closed the gap with one replica** on noisy machines. It is 12 to 46 points, against under 5 on quiet ones.
+- **Our own traffic keeps a slow machine swamped.** That answers what the third question left open; see [K1590](bugs/bug-1590-stored-coflows-swamp-slow-machine.md). I had replaced such machines then, and left this one in.
+- `search` had one more late demotion after the fix of K1564. A stall between the clock's read and the callback would explain it, but that is unproven.
+- Hosts' data was on the VMs' own disks, except in the shuffle, which needed the slower device that loses unsynced writes.
+
+On quiet machines, commit 6d9d10a0 had 96.5% to 97.3% on time with three replicas, against bare UDP's 95.3% to 97.5%. With one it had 90.6% to 93.1%, against 94.1% to 96.8%.
+Its `search` had 89% and 93% of the gathers on time, 43% at twice the rate and 0.8% at five times.

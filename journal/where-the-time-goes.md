@@ -83,3 +83,18 @@ Pacing shortens the tail by no more than it adds at the start. The last two rows
 - **The lead's packets.** Any remedy for the tail adds packets where they are slowest. Only relays that merge their groups' small replies would remove some. That makes a slow relay delay its group twice, and gains little on a network card without a tunnel, so it was not built.
 - **Slow leads.** They have half of the misses on a noisy cluster, and no replica helps them. A load balancer should send the queries to other aggregators.
 - **CPU time is the smaller part.** On healthy machines coflow's median reply comes 2 ms after bare UDP's. A profile of one machine is flat: no function of the library has over 3% of the node's time, and the kernel has over half.
+
+## After the changes
+
+Commit 9a29c890 on a fourth cluster, which was about as noisy as the first, with the same method. The limit is the same.
+
+| | Embedded | Through `coflowd` | Bare UDP with hedging |
+|---|---|---|---|
+| On time, % | 92.4 | 87.7 | 78.0 |
+| Handlers have run on half, 90% and all of the shards; typical gather | 4.7, 12, 26 | 5.5, 13, 31 | 6.1, 31, 61 |
+| Replies have arrived from half, 90% and all; typical gather | 11, 18, 32 | 14, 21, 40 | 12, 38, 68 |
+| The same for the slowest 1% | 109, 152, 201 | missed; 1.7% were shed | 142, 196, 292 |
+| vCPUs in the job and the node; in the tunnel; stolen; idle | 0.45; 0.91; 0.47; 2.16 | 0.70; 0.92; 0.47; 1.89 | 0.20; 0.93; 0.74; 2.18 |
+| Slow machines, and the last replies from those, % | 24, 39 | 24, 49 | 36, 73 |
+
+The typical gather still takes 3.8 times the limit, so the aim of twice the limit is missed.
