@@ -121,7 +121,7 @@ These come from reading the code, and have no test yet.
 - The start of a shuffle in a separate job, whose client is [not paced](shuffle-start.md), probably costs the gathers of its senders a few points for a second.
 - A client that closes while large bulk `Send`s are [paced](shuffle-start.md) can drop a lazy release that follows them, for longer after the call than without the pacing.
 - A flow of a stored fan-out [still costs](stored-flow-cost.md#what-stands-in-the-way) 11 datagrams and up to three syncs.
-- During a rolling upgrade from 0.6.0, 29% of the stored coflows were refused. On one machine that [happens only under overload](upgrade-refusals.md), where a mixed cluster can shed more than 0.6.0 alone.
+- Under overload on one machine, a cluster in mid-upgrade [shed more stored coflows](upgrade-refusals.md) than 0.6.0 alone.
 - **On 56 machines, 5 and 10 times the rate gave 780 to 1,000 and 570 gathers a second,** against 1,310 at twice the rate. [Earlier builds](gathers-on-machines.md#release-050)
   met both targets on other VMs.
 

@@ -19,6 +19,6 @@ Each cell has the largest share of the stored coflows from 100 ms that was shed 
 There 0.6.0 can shed them without any restart, and 0.7.0 now does so on purpose.
 
 The third row still shows more shedding in a mixed cluster than in either pure one. More stored coflows were late on that new build, and only the leads of 0.6.0 shed for that. I did not confirm this cause by a separate run.
-The run on VMs was not repeated.
+On VMs, [a control](../docs/performance-machines.md#a-rolling-upgrade) that only restarted 0.6.0 shed 59% of them, and the upgrade 60%.
 
 With `coflow bench` of 0.6.0 as the client, an upgrade of 16 daemons lost under 1% of the gathers from 100 ms, and shed nothing.
