@@ -132,8 +132,11 @@ TEST_F(ClientTest, ShedsByTheNodesLimitsAndDoesNotPassOnAShedSend) {
   EXPECT_TRUE(
       HasError(client->Send(MakeSpec(*client, 1s), 0, FlowSource::Copy(MakeBytes(9, 1))).get(),
                ErrorCode::kMissed, "shed"));
-  server_->SendReply(handle, AdmissionLimits{geteuid(), Clock::now() + 1h, {}});
-  EXPECT_TRUE(ServeUntil([&] { return !MakeSpec(*client, 1s).is_shed; }));
+  // The AdmissionGate skips an update while CreateSpec reads it, so a node repeats its limits.
+  EXPECT_TRUE(ServeUntil([&] {
+    server_->SendReply(handle, AdmissionLimits{geteuid(), Clock::now() + 1h, {}});
+    return !MakeSpec(*client, 1s).is_shed;
+  }));
   EXPECT_EQ(requests_.size(), 1);
 }
 
