@@ -177,6 +177,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [The baseline](baseline.md)
 - [The benchmark harness](harness.md)
 - [The performance campaign](performance-campaign.md)
+- [Figures that were not measured again for 0.7.0](earlier-figures.md)
 - [Tuning the gRPC peer](grpc-tuning.md)
 - [Replaying a trace as gathers](gather-replay.md)
 - [The replay's own cost on separate machines](replay-overhead.md)

@@ -50,7 +50,7 @@ Release builds ran alternately on a 32-core VM that ran nothing else, with 5 s o
 | 12 | 79.0 | 3 | 393 | 91.9 | 238 | 7.0 |
 | 13 | 87.8 | 0 | 349 | 93.1 | 266 | 8.6 |
 
-cf7c7fd had no violation. Eight vCPUs waited for the host during the first row. [The series against 0.4.0](../docs/performance-one-machine.md#overloaded-fan-ins-on-shaped-links)
+cf7c7fd had no violation. Eight vCPUs waited for the host during the first row. [The series against 0.4.0](earlier-figures.md#overloaded-fan-ins-on-shaped-links)
 shows that the collapse of stored coflows needs the disk: tmpfs has 90%.
 
 The two-tier search ran against 0.4.0 twice. This is the first series, shortly before 3963571, with no waiting vCPUs; each cell is the median and range of three runs.
@@ -60,5 +60,5 @@ The two-tier search ran against 0.4.0 twice. This is the first series, shortly b
 | Embedded | 140 (140 to 151) | 151 (150 to 156) | 1.83 (1.76 to 1.85) | 1.71 (1.70 to 1.78) |
 | `coflowd` | 286 (284 to 292) | 303 (300 to 307) | 2.41 (2.40 to 2.41) | 2.54 (2.51 to 2.62) |
 
-gRPC's p50 was 4.0 ms. All four figures are within 10%. In [the second series](../docs/performance-one-machine.md#a-two-tier-search), of 1e3626a on a contended
+gRPC's p50 was 4.0 ms. All four figures are within 10%. In [the second series](earlier-figures.md#a-two-tier-search), of 1e3626a on a contended
 host, they are 17% to 34% worse than 0.4.0's, and one run was many times slower. Whether the later commits or the host caused that is not known.

@@ -9,7 +9,7 @@ merge and sort, never slower, with the gathers beside it 99% on time.
 
 All figures are from processes on one machine, with Dask 2026.8 and `lab/benchmarks/interfaces/dask_queries.py`. "Small" runs
 have 2 daemons, 4 workers and 25 partitions on 8 reserved CPUs of a busy VM, and vary by about 20%. The final figures are in
-[the docs](../docs/performance-one-machine.md#dask).
+[the earlier figures](earlier-figures.md#dask).
 
 ## Wrong results
 

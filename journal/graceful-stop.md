@@ -42,7 +42,7 @@ notice it grows by 50 µs an attempt instead.
 
 ## Results
 
-[docs/performance-one-machine.md](../docs/performance-one-machine.md#rolling-restarts) has the figures of
+[earlier-figures.md](earlier-figures.md#rolling-restarts) has the figures of
 `rolling_restart_bench`. Its first run, with these stops but with the replica choice and the FIFO queues of 0.4.0,
 had 339 failures in 6,677 gathers, 100 of them before any restart: the leads herded onto some replicas and shed load
 at half of the capacity. With replicas that take turns, the same run had none. So the two changes were not measured

@@ -6,7 +6,7 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 ## Copies and reads
 
 - **Stored fan-ins on 512 daemons that share one disk have 14% on time, where 0.4.0 has 89%,** because three quarters are shed. In tmpfs they have 90%;
-  see [the figures](../docs/performance-one-machine.md#overloaded-fan-ins-on-shaped-links).
+  see [the figures](earlier-figures.md#overloaded-fan-ins-on-shaped-links).
 - Two synced copies cost 8 to 14 points on `mixed` and 2 to 6 on `crossed` when 32 daemons share one disk. In tmpfs `mixed` loses
   nothing, so the cause is that disk, which every sender syncs. One large flow and separate machines were not measured again.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
@@ -70,15 +70,16 @@ These come from reading the code, and have no test yet.
 - In the simulator's model of slow wake-ups, one replica has 41% on time against about 50% for bare UDP. Second grants for large replies cost 3 of those points; see [needless-shedding.md](needless-shedding.md).
 - A slow host's first large gather still blocks the calls of other leads, as does every one while over a tenth of the hosts are late. Reading requests before replies would end that.
 - A noisy fleet at ten times its load needs 1 to 1.5 s to start shedding, in the simulator. The leads of stored coflows still share their evidence against a host, so a slow one can get those shed needlessly.
-- With 20 or 8 starved hosts among 400, `compare_probes.py` last had 97.9% and 97.3%, against targets of 99.7% and 99.5%; see [admission.md](admission.md#real-processes). Starved leads caused most of the misses.
-  On 198 processes, a rack that was paused for 3 s left 97.7%. All three figures precede the trials, the silences and the cheaper data path.
+- **With 20 or 8 starved hosts among 400, `compare_probes.py` has 97.8% and 93.7%,** against targets of 99.7% and 99.5%. The second is below the 97.2% of 0.6.0: two of three runs shed 2%, which is undiagnosed.
+  Faults of 0.1 s on 198 processes left 49% to 89% in their only run, during which a quarter of the CPU time was stolen.
+- In the simulator, `compute-noisy` is 0.8 points below 0.6.0 and stored `crossed` 0.6, against a limit of 0.5. Outsized replies have 80.0%, against a target of 81%.
 - In the simulator, a zone's fault that moves every 333 ms leaves 96% if its CPUs are 200 times slower. The shared list has no record for a whole zone.
 - The changes for slow hosts lowered seed 6083 of the performance campaign from 79% to 72%, and noisy `compute` with three replicas by 1.6 points.
 - If over half of the queries are bad when a replica starts to fail, a few valid ones fail too.
 - The tuning headers have 182 constants and the classes about 30 local ones, against a target of 187 in all.
 - On 56 VMs, one of three runs of `compute` at load 1 with 3 replicas had 57% on time, against a target of 87%. It is undiagnosed.
   In it and one other, 17% and 5% of the admitted gathers missed, and up to 34% in overloads of `uniform`.
-- The performance campaign [misses its target](../docs/performance.md#random-workloads): every alternative wins a few seeds by 3 points, and three of them win over 5% of the seeds by 0.5.
+- The performance campaign [misses its target](earlier-figures.md#random-workloads): every alternative wins a few seeds by 3 points, and three of them win over 5% of the seeds by 0.5.
   [Chance alone](performance-campaign.md#the-noise-of-a-comparison) does that too, most of all under the overload controller. Seeds 9216, 9418, 9332, 9067, 9482 and 9400 are the worst, and were not diagnosed.
   Seeds 9067, 9359 and 9106 also lose 5 to 9 points to shedding off, with a CPU below its capacity.
 - When bursts saturate a lead's CPU and its shards have one worker each, the plan loses up to 11 points to FIFO (seed 6122). The reply's allowance, proposals and cost updates each account for a part.
@@ -99,8 +100,8 @@ These come from reading the code, and have no test yet.
 
 ## Overload
 
-- **Two of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss their targets.** Over five runs on a heavily loaded machine, the medians of `shared-cpu` were 79, 72 and 78, and those of `every-cpu` 75, 53 and 32.
-  `every-cpu` [oscillates](mixed-overload.md#what-failed), and three of its five runs had not recovered after 1 s. `receiver-cpu` had 114, 106 and 98 over three runs. The stored rows have not been measured since 0.5.0.
+- **Five of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss a target,** on a contended host: `shared-cpu`, `every-cpu`, `sender-cpu`, `callback` and `receiver-cpu`.
+  `every-cpu` [oscillates](mixed-overload.md#what-failed), and is below 0.6.0. `receiver-cpu` had 90, 34 and 26 in its one undisturbed run, which is undiagnosed. The stored rows have not been measured since 0.5.0.
 - An expiry after withheld grants counts as a plan's victim, and so can start shedding, which narrows the rule that a planned wait is no sign of congestion. That change and the one for a full socket have no tests.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
@@ -151,20 +152,21 @@ These come from reading the code, and have no test yet.
 
 ## The data path
 
-- **A flow costs 2.1 times the CPU time of bare UDP,** against a target of 1.4, and `compare_probes.py --rate 1000` has 96% on time. A call still takes two iterations, three allocations and five system calls.
+- **A flow costs 2.2 times the CPU time of bare UDP,** against a target of 1.4, and `compare_probes.py --rate 1000` has 96% on time. A call still takes two iterations, three allocations and five system calls.
   Prefetching gained a cold shard about 5%, and the code's layout nothing. The rest is probably cold branch prediction over 1,500 cache lines of code, so only less code or a profile-guided build removes it; see [working-set.md](working-set.md).
-- **One aggregator at 704 gathers a second has a p99 of 49 to 282 ms on 1.1 to 1.4 cores** of a busy machine, against targets of 30 ms and 1.2. In the simulator with jitter, about one seed in five has [only 90% to 97% on time](long-paths.md#the-headroom-of-a-busy-port), which is undiagnosed.
-- **The capacity is 16% to 26% of the TLS program's at 2 KB, and about 70% at 20 KB,** against targets of 50% and 100%; see [request-batches.md](request-batches.md#results). The lead's event loop is the limit, with a flat profile.
+- **One aggregator at 704 gathers a second has a p99 of 66 ms on 1.6 cores,** against targets of 30 ms and 1.2. In the simulator with jitter, about one seed in five has [only 90% to 97% on time](long-paths.md#the-headroom-of-a-busy-port), which is undiagnosed.
+- **The capacity is 25% to 42% of the TLS program's at 2 KB, and 81% at 20 KB,** against targets of 50% and 100%; see [request-batches.md](request-batches.md#results). The lead's event loop is the limit, with a flat profile.
   Only gathers with equal sets of hosts form batches, and a new lead forms none for its first six gathers. No batch has been measured on separate machines, where a hold costs latency.
 - An overloaded lead spends 14% of its time in the ingress plan, which keeps it overloaded.
-- **One node on four cores has 41% to 84% on time at 2,000 gathers a second,** against a target of 99.9%, and holds 1,000. Three cores carry about twice what one does, against 2.5 times, and one core has 60% of the minimal program's rate.
-  The planner's thread is the limit, and an overload sustains itself there; see [several-cores.md](several-cores.md). No idle machine was measured.
+- **One node on four cores has 81% on time at 2,000 gathers a second,** against a target of 99.9%, and holds 1,000. Three cores carry 2.2 times what one does, against 2.5 times, and one core has 60% of the minimal program's rate.
+  The planner's thread is the limit, and an overload sustains itself there; see [several-cores.md](several-cores.md).
 - On a busy machine, three CPUs carried 75,000 flows of 20 KB a second, against 93,000 in 0.6.0, and used only 1.1 cores. That is undiagnosed.
-- **A cold flow through `coflowd` takes 0.8 to 0.9 of 0.6.0's CPU time,** against a target of 0.7. Its three wake-ups remain, and profile-guided optimization would gain 7%; see [daemon-exchange.md](daemon-exchange.md).
+- **A cold flow through `coflowd` takes 0.96 of 0.6.0's CPU time,** against a target of 0.7. Its three wake-ups remain, and profile-guided optimization would gain 7%; see [daemon-exchange.md](daemon-exchange.md).
   An idle daemon uses about 2 ms of CPU time a second.
 - Replies of several MB all end at about the same time, and then cross the job's socket one after another. Granting them in sequence would hide that.
-- With one call for each host, the gRPC bridge takes 1.8 times the CPU time of direct calls, against a target of 1.5.
-- A shuffle of small flows writes 2.3 times its payload, against a target of 2.2. It reached 58% to 87% of a busy disk's rate, against 80%; see [direct-log-writes.md](direct-log-writes.md#when-to-prewrite).
+- Through `coflowd`, a gather of 8 replies of 4 MB takes 71 ms, where 0.6.0 took 44 and 49 ms in undisturbed runs. That is undiagnosed.
+- A `reload` of 2,000 hosts blocks the event loop for 1 to 2 ms, against a target of 1.
+- A shuffle of small flows writes 2.26 times its payload, against a target of 2.2; see [direct-log-writes.md](direct-log-writes.md#when-to-prewrite).
 
 ## Gather transport
 
@@ -204,10 +206,10 @@ These come from reading the code, and have no test yet.
 - At 1e3626a on a contended host, the two-tier search's CPU time and p50 were 17% to 34% above 0.4.0's, against a target of 10%, and one run had a p50 of 45 ms.
   [An earlier commit](baseline.md#release-050) met the target on a quiet host.
 - Embedded nodes carried 1.95 times gRPC's flows of 1 KB per CPU-second, against a target of 2, which 0.4.0 met.
-- [Java](java-binding.md) with embedded nodes takes up to 1.35 times the CPU time of C++ for small replies, and up to 1.65 times its p50 for large ones, against a target of 1.2.
+- [Java](java-binding.md) with embedded nodes takes 1.25 times the CPU time of C++ for small replies, against a target of 1.2.
 - The live bytes of open clients [reach a plateau](memory-of-open-clients.md), but nothing checks fragmentation, and no profiled run was longer than 26 minutes. Under the Java soak, a daemon has about 21 MiB of live bytes,
   but had 101 MB resident after 4 minutes and 103 MB after 8.
-- [Go](go-binding.md#what-missed) takes 1.6 to 1.9 times the CPU time of C++ for small replies, against a target of 1.5. For 8 replies of 4 MB on an unlimited link, direct gRPC has 0.4 of the p50 of Go or C++.
+- [Go](go-binding.md#what-missed) takes 1.5 to 2 times the CPU time of C++ for small replies, against a target of 1.5. For 8 replies of 4 MB on an unlimited link, direct gRPC has 0.4 of the p50 of Go or C++.
 - The dashboard's queries are tested against Prometheus, but no Grafana has rendered it, because neither Debian nor conda-forge had a package.
 - Gathers wait for a restarting daemon only as long as their timeout. A daemon that recovers a large log takes longer.
 - Unfinished calls may fill all of `memory_quota_bytes`, and the process then has about 40 MiB more.
@@ -216,8 +218,7 @@ These come from reading the code, and have no test yet.
 
 ## gRPC bridge and packaging
 
-- At 1e3626a on a contended host, the bridge adds 1.2 ms to p50 at light load, against a target of 1 ms, and has 54% of the misses of direct calls,
-  against 50%. [An earlier commit](grpc-bridge.md#runs-on-an-idle-vm) just met both on a quiet host.
+- Above capacity, the bridge has 59% of the misses of direct calls, against a target of 50%.
 - By default the bridge frees a worker when it cancels a call, because [gRPC does not report](grpc-bridge.md#cancelled-handlers) when the handler
   returns. A server whose handlers ignore cancellation needs `--no-cancel`.
 - Response metadata other than the status is not carried, and a gather that a server starts through the
@@ -239,8 +240,8 @@ These come from reading the code, and have no test yet.
 - A run on 56 VMs that lost one machine's record had [two reports](gathers-on-machines.md#release-050) of `P3/wrong-dscp`. The lost record probably explains them.
 - The performance campaign has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
-- Parts of the performance pages are still figures of 0.4.0.
+- [Several benchmarks](earlier-figures.md), Dask's among them, were not run again for 0.7.0.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
-- The comparisons with kernel TCP on kernel-shaped links and with bare UDP on one machine were not repeated for 0.5.0.
+- The comparisons with kernel TCP on kernel-shaped links were not repeated for 0.5.0.
 - `.ci/run` takes about 30 minutes on 32 cores without a compiler cache, against an aim of 15.
 - `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.

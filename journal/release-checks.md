@@ -89,7 +89,7 @@ With the same options, builds from between commits b02a847 and 69eb55e, or short
 | 5102 | `--workload light --api stored --embedded` | 243 | 0 | 11 | 16 |
 | 5103 | `--workload mixed --hosts 16 --api stored` | 237 | 0 | 17 | 13 |
 
-[The repair time on real daemons](../docs/performance-one-machine.md#rebuilding-a-lost-disk) has a benchmark of its own.
+[The repair time on real daemons](earlier-figures.md#rebuilding-a-lost-disk) has a benchmark of its own.
 `repair_time_bench` (build it by name) measures the repair in the simulator. At 1 Gbps, with half of
 its port busy, a receiver that returns with an empty disk has its 100 MB back after 1.9 s.
 

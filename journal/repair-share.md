@@ -35,7 +35,7 @@ In seed 63 of the independent check (four daemons at 200 Mbps, 3.4 MB/s of other
 
 The last one includes the catching up of another host, which restarted after 5 s.
 
-`lab/benchmarks/repair/repair_time.py` then looked for loads at which the target fails; [its figures](../docs/performance-one-machine.md#rebuilding-a-lost-disk) are in the manual.
+`lab/benchmarks/repair/repair_time.py` then looked for loads at which the target fails; [its figures](earlier-figures.md#rebuilding-a-lost-disk) are separate.
 
 **Busy holders.** With queries at 70% of every port, the receiver's link was only 89% busy. Two flows could take the whole window of the
 lower queues, and strict priority stalled them at holders that were sending queries. Now up to eight repairs share that window. Seed 2, one run each:
