@@ -102,6 +102,7 @@ build-releases:
 	! git cat-file -e deefd90 || $(MAKE) build-release-0.3.0/build/bin/coflowd COMMIT=deefd90
 	! git cat-file -e d1e3741 || $(MAKE) build-release-0.5.0/build/bin/coflowd COMMIT=d1e3741
 	! git cat-file -e 838f1ca7 || $(MAKE) build-release-0.6.0/build/bin/coflowd COMMIT=838f1ca7
+	! git cat-file -e 4b786b3e || $(MAKE) build-release-0.7.0/build/bin/coflowd COMMIT=4b786b3e
 
 build-release-%/build/bin/coflowd:
 	git archive --prefix=build-release-$*/ $(COMMIT) | tar -x

@@ -23,6 +23,7 @@ RELEASE_OPTIONS = {
     "0.3.0": "--old-build-directory",
     "0.5.0": "--previous-build-directory",
     "0.6.0": "--latest-build-directory",
+    "0.7.0": "--released-build-directory",
 }
 VERDICTS = {0: "holds", 1: "BROKEN"}
 
