@@ -103,8 +103,10 @@ void CopySender::CheckDestination(const Id& id) {
   if (is_stalled && is_slow) {
     doubling_count_ = std::clamp(copy.doubling_count + 1, doubling_count_, kMaxStallDoublingCount);
   }
-  if (is_stalled || is_partitioned ||
-      (copy.if_unreachable == IfUnreachable::kRefuse && is_unreachable)) {
+  const bool needs_response =
+      copy.if_unreachable == IfUnreachable::kRefuse ||
+      (copy.if_unreachable == IfUnreachable::kRefuseBeforeGrant && !copy.transfer);
+  if (is_stalled || is_partitioned || (needs_response && is_unreachable)) {
     return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
   }
   copy.liveness_timer.SetLazily(ports_.GetServices().now + kLivenessInterval);

@@ -14,9 +14,9 @@ namespace coflow {
 // How the ports schedule the transfer of `offer`, at both ends.
 void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now);
 
-// What becomes of a copy whose destination does not respond. In either case, a copy that another
+// What becomes of a copy whose destination does not respond. In each case, a copy that another
 // host could take is refused once its transfer has stalled.
-enum class IfUnreachable : uint8_t { kWait, kRefuse };
+enum class IfUnreachable : uint8_t { kWait, kRefuseBeforeGrant, kRefuse };
 
 class CopySender {
  public:

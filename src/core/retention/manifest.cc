@@ -81,8 +81,10 @@ const ManifestFlow* Manifest::FindFlow(FlowId flow_id) const {
 void Manifest::SetFlowState(const ManifestFlow& flow, FlowState state) {
   --state_counts_.at(static_cast<size_t>(flow.state));
   ++state_counts_.at(static_cast<size_t>(state));
-  if (state == FlowState::kReleased && IsMonitored(flow)) holder_monitor_.RemoveHost(flow.holder);
+  const bool was_monitored = IsMonitored(flow);
   SetState(GetMutableFlow(flow).state, state);
+  if (was_monitored && !IsMonitored(flow)) holder_monitor_.RemoveHost(flow.holder);
+  if (!was_monitored && IsMonitored(flow)) holder_monitor_.AddHost(flow.holder);
   if (state == FlowState::kReleased) NoteChange(flow);
 }
 

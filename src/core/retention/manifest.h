@@ -39,9 +39,9 @@ struct ManifestFlow {
 
 class Manifest {
  public:
-  // `holder_monitor` monitors the holder of each unreleased flow. It must outlive the manifest. The
-  // manifest of a recomputable coflow is not written, and its holders are only the senders to be
-  // told the outcome.
+  // `holder_monitor` monitors the holder of each stored or missing flow, and must outlive the
+  // manifest. The manifest of a recomputable coflow is not written, and its holders are only the
+  // senders to be told the outcome.
   Manifest(FactLog& facts, PeerMonitor& holder_monitor, CoflowKey key, bool is_recomputable)
       : facts_(facts),
         holder_monitor_(holder_monitor),
@@ -98,7 +98,7 @@ class Manifest {
     return flows_.at(&flow - flows_.data());
   }
   [[nodiscard]] bool IsMonitored(const ManifestFlow& flow) const {
-    return is_monitoring_ && flow.state != FlowState::kReleased;
+    return is_monitoring_ && flow.state != FlowState::kReleased && flow.state != FlowState::kLost;
   }
   void NoteChange(const ManifestFlow& flow);
   void WritePart(size_t part_index);

@@ -37,6 +37,7 @@ void Repairer::Start() {
   is_started_ = true;
   start_timer_.Stop();
   search_.Invalidate();
+  candidates_.clear();  // The facts can name other holders than the log did.
   // Sweeps before the catch-up have consumed the holders' events without knowing the manifests.
   std::exchange(can_sweep_, true) ? CheckAllHolders() : HandleMembership();
 }
@@ -118,7 +119,7 @@ void Repairer::SweepSlice() {
       if (++work > 4 * kSliceSize) return;
       const ManifestFlow& flow = flows[sweep_.flow_index];
       const auto is_lost = sweep_.is_holder_lost.find(flow.holder);
-      if (is_lost == sweep_.is_holder_lost.end()) continue;
+      if (is_lost == sweep_.is_holder_lost.end() || flow.state == FlowState::kLost) continue;
       const Id id{holding.key, flow.attempt.flow_id};
       // The holder's confirmation no longer counts, so the manifest must not be sealed.
       if (holding.state == HoldingState::kOpen && flow.state == FlowState::kStored)
@@ -127,7 +128,7 @@ void Repairer::SweepSlice() {
         EnqueueFlow(flow.holder, {id});
       } else if (flow.state == FlowState::kStored) {
         work += 16;
-        AssignHolder(holding, flow, 0);
+        if (!candidates_.contains(id)) AssignHolder(holding, flow, 0);
       } else if (flow.state == FlowState::kMissing) {
         work += 16;
         RecoverFlow(holding, flow);
@@ -153,7 +154,7 @@ void Repairer::AdvanceRoutineSweep() {
       const Id id{sweep.key, flow.attempt.flow_id};
       const auto queue = queues_.find({flow.holder, false});
       if (flow.state != FlowState::kStored || flow.holder == services_.options.host ||
-          tasks_.contains(id) || uncopied_flows_.contains(id) ||
+          HasPendingWork(id) ||
           (queue != queues_.end() && queue->second.task_count >= RepairTuning::kMaxTaskCount)) {
         continue;
       }
@@ -175,6 +176,7 @@ void Repairer::ScheduleRoutineSweep() {
 void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay,
                            HostId other_sender) {
   const Id id{holding.key, flow.attempt.flow_id};
+  if (candidates_.contains(id)) FinishTask(id.first, id.second);
   if (placement_.IsMisplaced(flow.holder)) {
     holding.manifest->SetHolder(flow, services_.options.host);
     uncopied_flows_[id].other_sender = other_sender;
@@ -227,7 +229,7 @@ void Repairer::ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt) {
 void Repairer::HandleVerdict(CoflowKey key, FlowId flow_id, Integrity integrity) {
   const auto [holding, flow] = FindFlow({key, flow_id});
   if (flow == nullptr) return;
-  const bool has_holder = flow->holder != services_.options.host;
+  const bool has_holder = flow->holder != services_.options.host && flow->state != FlowState::kLost;
   const bool is_intact = integrity == Integrity::kIntact;
   if (is_intact != (flow->state == FlowState::kStored)) {
     services_.environment.LogWarning(fmt::format(
@@ -259,12 +261,11 @@ void Repairer::HandleRecovery(CoflowKey key, FlowId flow_id) {
   if (uncopied_flows_.contains(id)) EnqueueFlow(FindFlow(id).second->holder, {id});
 }
 
-// The flow then has no holder, so no host is monitored for it.
+// The manifest keeps the holder, which may return with its copy, also after a restart of this host.
 void Repairer::MarkLost(Holding& holding, const ManifestFlow& flow) {
   FinishTask(holding.key, flow.attempt.flow_id);
   search_.AddHolder(flow.holder);
   holding.manifest->SetFlowState(flow, FlowState::kLost);
-  holding.manifest->SetHolder(flow, services_.options.host);
   inventory_.NoteChange(holding.key);
   search_.Start();
 }
@@ -309,7 +310,7 @@ bool Repairer::RecordRefusal(HostId peer, const CopyResultFrame& frame) {
 // Peers forgets an unreachable host whenever no retransmission waits for it.
 bool Repairer::IsUnreachable(HostId host) const {
   const WitnessLink* link = facts_.GetWitnessGroup().FindLink(host);
-  return peers_.IsUnreachable(host) ||
+  return peers_.IsUnreachable(host) || holder_monitor_.IsSilent(host) ||
          (link != nullptr && link->silent_tick_count >= WitnessTicks::kLoss);
 }
 
@@ -319,17 +320,22 @@ std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host, uint32
   const auto is_eligible = [&](HostId host) {
     return allows_own_rack || !placement_.IsMisplaced(host);
   };
-  // Most hosts may have no store, but the witnesses do.
-  const std::list<WitnessLink>& links = facts_.GetWitnessGroup().GetLinks();
-  if (refusal_count > 0 && refusal_count <= links.size()) {
-    const HostId witness = std::next(links.begin(), refusal_count - 1)->host;
-    if (witness != previous_host && !IsUnreachable(witness) && is_eligible(witness)) return witness;
+  const auto is_usable = [&](HostId host) {
+    return host != previous_host && is_eligible(host) && !IsUnreachable(host);
+  };
+  // Most hosts may be stopped or have no store, so the links that respond come first.
+  uint32_t link_count = 0;
+  for (const WitnessLink& link : facts_.GetWitnessGroup().GetLinks()) {
+    if (link.has_voted && link.silent_tick_count < WitnessTicks::kStall && is_eligible(link.host) &&
+        ++link_count == refusal_count && is_usable(link.host)) {
+      return link.host;
+    }
   }
-  std::vector<HostId> hosts = peers_.ChooseHosts(
-      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host,
-      2 + kWitnessCount, is_eligible);
-  std::stable_partition(hosts.begin(), hosts.end(),
-                        [&](HostId host) { return !IsUnreachable(host); });
+  // Each further refusal advances by one host in the hash order, which reaches them all.
+  const uint64_t seed =
+      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host;
+  std::vector<HostId> hosts = peers_.ChooseHosts(seed, 1, is_usable);
+  if (hosts.empty()) hosts = peers_.ChooseHosts(seed, 2, is_eligible);
   if (hosts.size() > 1) std::erase(hosts, previous_host);
   return hosts.empty() ? std::nullopt : std::optional(hosts.front());
 }
@@ -363,31 +369,50 @@ std::optional<HostId> Repairer::ChooseFirstHolder(const Holding& holding,
 
 void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count) {
   const Id id{holding.key, flow.attempt.flow_id};
+  const HostId previous_host = FindCandidate(id).value_or(flow.holder);
   FinishTask(id.first, id.second);
   std::optional<HostId> holder;
   if (uncopied_flows_.contains(id) && refusal_count == 0) holder = ChooseFirstHolder(holding, flow);
   // A copy in this rack is better than none, but no flow is acknowledged with it.
   const bool allows_own_rack =
       !uncopied_flows_.contains(id) && refusal_count >= RepairTuning::kMaxPromptRefusalCount;
-  if (!holder) holder = ChooseHolder(id, flow.holder, refusal_count, allows_own_rack);
-  // Each new holder is a change of a fact. A host that is cut off would queue them without end.
+  if (!holder) holder = ChooseHolder(id, previous_host, refusal_count, allows_own_rack);
+  // A host that is cut off would offer each flow to every host, and queue facts without end.
   const auto& links = facts_.GetWitnessGroup().GetLinks();
   const bool is_cut_off =
       !links.empty() && std::ranges::all_of(links, [&](const WitnessLink& link) {
         return link.silent_tick_count >= WitnessTicks::kStall;
       });
-  if ((refusal_count > 0 && holder && IsUnreachable(*holder)) ||
-      (is_cut_off && flow.holder != services_.options.host))
-    return EnqueueFlow(flow.holder, {id, refusal_count, /*is_new_holder=*/true});
-  holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));
-  // Every host may go on refusing a repair, so a later candidate is recorded only with its copy.
-  if (holding.state != HoldingState::kRestored &&
-      (refusal_count == 0 || !holder || uncopied_flows_.contains(id)))
-    holding.manifest->WriteParts(/*includes_last_part=*/false);
-  if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
+  if (previous_host != services_.options.host &&
+      (is_cut_off || (refusal_count > 0 && holder && IsUnreachable(*holder)))) {
+    holder = previous_host;
+  }
+  // A flow that may be acknowledged keeps its holder until the candidate has the copy.
+  if (!holder || holding.state == HoldingState::kOpen)
+    RecordHolder(holding, flow, holder.value_or(services_.options.host));
+  if (holder) {
+    candidates_[id] = *holder;
+    return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
+  }
   // No other host has a data directory, or the cluster file omits those that have one.
   if (services_.options.allow_single_copy && uncopied_flows_.erase(id) > 0)
     inventory_.NoteChange(id.first);
+}
+
+void Repairer::RecordHolder(Holding& holding, const ManifestFlow& flow, HostId holder) {
+  if (flow.holder == holder) return;
+  holding.manifest->SetHolder(flow, holder);
+  if (holding.state != HoldingState::kRestored)
+    holding.manifest->WriteParts(/*includes_last_part=*/false);
+}
+
+std::optional<HostId> Repairer::FindCandidate(Id id) const {
+  const auto found = candidates_.find(id);
+  return found == candidates_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Repairer::HasPendingWork(Id id) const {
+  return tasks_.contains(id) || candidates_.contains(id) || uncopied_flows_.contains(id);
 }
 
 void Repairer::EnqueueFlow(HostId holder, QueuedFlow flow) {
@@ -410,17 +435,28 @@ Repairer::Task& Repairer::CreateTask(Id id, HostId holder, uint32_t refusal_coun
 
 void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   const auto [holding, flow] = FindFlow(queued.id);
-  if (flow == nullptr || flow->holder != holder || holder == services_.options.host) return;
+  if (flow == nullptr) return FinishTask(queued.id.first, queued.id.second);
+  // A check of the holder must not return a search to its first candidate.
+  const std::optional<HostId> candidate = FindCandidate(queued.id);
+  if (queued.is_new_holder
+          ? candidate != holder || tasks_.contains(queued.id)
+          : candidate || flow->holder != holder || holder == services_.options.host) {
+    return;
+  }
   Task& task = CreateTask(queued.id, holder, queued.refusal_count);
+  if (candidate) candidates_[queued.id] = holder;
   if (flow->state != FlowState::kStored) return task.retry.Start(holder, 0s, Urgency::kBackground);
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
   if (uncopied_flows_.contains(queued.id)) offer.time_left = holding->deadline - services_.now;
   offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount;
   // A holder that may have the copy is awaited until it stalls, unless a deadline is running.
-  const bool can_replace = offer.time_left || (queued.is_new_holder && offer.has_alternative);
+  IfUnreachable if_unreachable =
+      queued.is_new_holder ? IfUnreachable::kRefuseBeforeGrant : IfUnreachable::kWait;
+  if (offer.time_left || (queued.is_new_holder && offer.has_alternative))
+    if_unreachable = IfUnreachable::kRefuse;
   PayloadSlicer slicer(1);
   copy_sender_.StartCopy(holder, holding->key, offer, holding->storage.GetPayload(*flow, slicer),
-                         can_replace ? IfUnreachable::kRefuse : IfUnreachable::kWait,
+                         if_unreachable,
                          /*is_destination_sender=*/offer.time_left && !queued.is_new_holder &&
                              flow->attempt.size > kMaxLoggedFlowBytes);
 }
@@ -438,8 +474,7 @@ void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
     return;
   }
   // A repair goes first, and `source` repeats its request.
-  if (flow->state != FlowState::kStored || tasks_.contains(id) || uncopied_flows_.contains(id))
-    return;
+  if (flow->state != FlowState::kStored || HasPendingWork(id)) return;
   const bool needs_holder = flow->holder == source || flow->holder == services_.options.host ||
                             placement_.IsMisplaced(flow->holder);
   if (const auto holder = needs_holder ? ChooseHolder(id, source, 0) : flow->holder)
@@ -492,7 +527,8 @@ void Repairer::HandleTimeout(Id id) {
     return OfferHandover(*holding, *flow, *task.handover, *holder, refusal_count);
   }
   // The facts can name another holder than the log did.
-  if (flow->holder != task.holder) return FinishTask(id.first, id.second);
+  if (FindCandidate(id).value_or(flow->holder) != task.holder)
+    return FinishTask(id.first, id.second);
   if (flow->state == FlowState::kStored) return AssignHolder(*holding, *flow, refusal_count);
   transmitter_.Post(task.holder, CopyRequestFrame{holding->spec, flow->attempt});
 }
@@ -516,8 +552,8 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
   } else if (frame.result == CopyResult::kCorrupt) {
     return task.retry.Start(peer, RepairTuning::kCorruptionBackoff, Urgency::kBackground);
   } else if (!task.handover) {
-    if (flow != nullptr && task.refusal_count > 0 && holding->state != HoldingState::kRestored)
-      holding->manifest->WriteParts(/*includes_last_part=*/false);
+    if (flow != nullptr && flow->attempt == frame.attempt && FindCandidate(id) == peer)
+      RecordHolder(*holding, *flow, peer);
     ConfirmCopy(peer, frame.key, frame.attempt);
   } else if (flow != nullptr && flow->attempt == frame.attempt &&
              flow->state == FlowState::kStored) {
@@ -529,6 +565,7 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
 }
 
 void Repairer::FinishTask(CoflowKey key, FlowId flow_id) {
+  candidates_.erase({key, flow_id});
   const auto found = tasks_.find({key, flow_id});
   if (found == tasks_.end()) return;
   const HostId holder = found->second.holder;
@@ -560,6 +597,7 @@ void Repairer::HandleChange(const Holding& holding) {
     return;
   }
   uncopied_flows_.erase(uncopied_flows_.lower_bound(first), uncopied_flows_.upper_bound(last));
+  candidates_.erase(candidates_.lower_bound(first), candidates_.upper_bound(last));
   for (auto task = tasks_.lower_bound(first); task != tasks_.end() && task->first <= last;) {
     FinishTask(holding.key, (task++)->first.second);
   }

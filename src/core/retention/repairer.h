@@ -6,9 +6,10 @@
 //
 // When a holder restarts or reports a damaged copy, or this host restarts, each flow that they
 // share is offered to the holder, which takes it if it lacks it, or is requested from the holder if
-// this host lacks it. A slow routine sweep does the same without an event. A holder that is silent
-// for GetRepairDelay is replaced. A holder that drains or is in this host's rack is replaced only
-// once its successor has the copy.
+// this host lacks it. A slow routine sweep does the same without an event. A holder is replaced if
+// it is silent for GetRepairDelay, refuses its copy, drains or is in this host's rack. The flow is
+// then offered to one candidate after another, and a sealed manifest names the successor only once
+// that has the copy.
 //
 // A host that cannot catch up does not know its manifests. It then keeps second copies of all the
 // flows in its log, and records nothing; a CopySearch finds those copies.
@@ -131,7 +132,11 @@ class Repairer {
   // A holder for a flow of a running coflow that adds no host to those that could delay it.
   [[nodiscard]] std::optional<HostId> ChooseFirstHolder(const Holding& holding,
                                                         const ManifestFlow& flow) const;
+  // Starts or continues the flow's search for a holder.
   void AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count);
+  void RecordHolder(Holding& holding, const ManifestFlow& flow, HostId holder);
+  [[nodiscard]] std::optional<HostId> FindCandidate(Id id) const;
+  [[nodiscard]] bool HasPendingWork(Id id) const;
   void EnqueueFlow(HostId holder, QueuedFlow flow);
   // Replaces the flow's task, if it has one.
   Task& CreateTask(Id id, HostId holder, uint32_t refusal_count);
@@ -158,6 +163,8 @@ class Repairer {
   std::map<QueueId, HolderQueue> queues_;
   absl::btree_set<QueueId> ready_queues_;  // They may be able to start a task.
   std::map<Id, Task> tasks_;
+  // The position of each search for a holder: the host of the flow's task or queue entry.
+  absl::btree_map<Id, HostId> candidates_;
   absl::btree_map<Id, UncopiedFlow> uncopied_flows_;  // Those of RequireCopy.
   std::deque<std::pair<Time, Id>> awaited_copies_;    // Until their holders are asked.
   Timer timer_;
