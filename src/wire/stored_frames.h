@@ -370,13 +370,28 @@ struct CopyHandoverFrame {
       false;  // With `is_ack`: the receiver's record shows that, not the lack of one.
   // The holder does not drain, but is in the receiver's rack. Only a host in another rack will do.
   bool is_relocation = false;
+  // The holder only asks, once, whether its copy is surplus. It is if the echo has `has_evidence`.
+  bool is_surplus_query = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, attempt, time, is_ack);
-    const bool has_suffix = Codec::kIsDecoder || is_relocation;
+    const bool has_suffix = Codec::kIsDecoder || is_relocation || is_surplus_query;
     if (has_suffix || has_evidence) SerializeTrailingFields(codec, has_evidence);
     if (has_suffix) SerializeTrailingFields(codec, is_relocation);
+    if (Codec::kIsDecoder || is_surplus_query) SerializeTrailingFields(codec, is_surplus_query);
+  }
+};
+
+// Receiver to holder, in response to each heartbeat until it is echoed with `is_ack`: some copies
+// of that host may have become surplus.
+struct SurplusNoticeFrame {
+  uint64_t notice_count = 0;
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(notice_count, is_ack);
   }
 };
 

@@ -31,6 +31,11 @@ void CopyMirror::CheckReceiver(HostId receiver) {
     StartPass(entry->second);
 }
 
+void CopyMirror::RepeatPass(HostId receiver) {
+  if (const auto lost = lost_receivers_.find(receiver); lost != lost_receivers_.end())
+    StartPass(lost->second);
+}
+
 void CopyMirror::CheckPartner(HostId host) {
   for (auto& [receiver, lost] : lost_receivers_) {
     if (lost.monitored_partners.contains(host)) StartPass(lost);

@@ -28,6 +28,8 @@ class CopyMirror {
   void CheckPartner(HostId host);
   // Starts to mirror the copies for `receiver`, if they need it.
   void CheckReceiver(HostId receiver);
+  // `receiver` may let a partner erase its copy, so that must be confirmed again.
+  void RepeatPass(HostId receiver);
   void HandleResult(HostId partner, HostId receiver, const CopyResultFrame& frame);
 
   void SetDraining(bool is_draining);

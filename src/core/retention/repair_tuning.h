@@ -30,6 +30,12 @@ struct RepairTuning {
   static constexpr int kRoutineSweepPauseMultiple = 10;
   // The flows that such a sweep visits in each kPollInterval.
   static constexpr size_t kRoutineSweepSliceSize = 32;
+  // Each of a holder's queries for surplus copies waits this long, which limits their rate.
+  static constexpr Duration kSurplusQueryDelay = 5ms;
 };
+
+inline Duration GetRoutineSweepPause(const NodeOptions& options) {
+  return RepairTuning::kRoutineSweepPauseMultiple * options.host_loss_timeout;
+}
 
 }  // namespace coflow

@@ -169,8 +169,7 @@ void Repairer::AdvanceRoutineSweep() {
 
 void Repairer::ScheduleRoutineSweep() {
   if (routine_timer_.IsSet()) return;
-  routine_timer_.Set(services_.now + RepairTuning::kRoutineSweepPauseMultiple *
-                                         services_.options.host_loss_timeout);
+  routine_timer_.Set(services_.now + GetRoutineSweepPause(services_.options));
 }
 
 void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay,
@@ -401,6 +400,8 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
 
 void Repairer::RecordHolder(Holding& holding, const ManifestFlow& flow, HostId holder) {
   if (flow.holder == holder) return;
+  if (flow.holder != services_.options.host)
+    surplus_notices_[flow.holder] = ++surplus_notice_count_;
   holding.manifest->SetHolder(flow, holder);
   if (holding.state != HoldingState::kRestored)
     holding.manifest->WriteParts(/*includes_last_part=*/false);
@@ -436,6 +437,13 @@ Repairer::Task& Repairer::CreateTask(Id id, HostId holder, uint32_t refusal_coun
 void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   const auto [holding, flow] = FindFlow(queued.id);
   if (flow == nullptr) return FinishTask(queued.id.first, queued.id.second);
+  // The silent holder has returned before the flow's turn, and probably has its copy.
+  if (queued.is_new_holder && queued.refusal_count == 0 && flow->holder != holder &&
+      FindCandidate(queued.id) == holder && flow->holder != services_.options.host &&
+      !holder_monitor_.IsSilent(flow->holder) && !placement_.IsInOwnRack(flow->holder)) {
+    FinishTask(queued.id.first, queued.id.second);
+    return EnqueueFlow(flow->holder, {queued.id});
+  }
   // A check of the holder must not return a search to its first candidate.
   const std::optional<HostId> candidate = FindCandidate(queued.id);
   if (queued.is_new_holder
@@ -461,63 +469,13 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
                              flow->attempt.size > kMaxLoggedFlowBytes);
 }
 
-void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
-  // The two hosts can have different labels or voters.
-  if (!inventory_.IsKnown(frame.key) || (frame.is_relocation && !placement_.IsMisplaced(source)))
-    return;
-  const Id id{frame.key, frame.attempt.flow_id};
-  const Handover handover{source, frame};
-  const auto [holding, flow] = FindFlow(id);
-  if (flow == nullptr || flow->attempt != frame.attempt) {
-    const Holding* closed = inventory_.FindHolding(frame.key);
-    if (closed != nullptr && closed->HasOutcome()) AcknowledgeHandover(handover);
-    return;
-  }
-  // A repair goes first, and `source` repeats its request.
-  if (flow->state != FlowState::kStored || HasPendingWork(id)) return;
-  const bool needs_holder = flow->holder == source || flow->holder == services_.options.host ||
-                            placement_.IsMisplaced(flow->holder);
-  if (const auto holder = needs_holder ? ChooseHolder(id, source, 0) : flow->holder)
-    OfferHandover(*holding, *flow, handover, *holder, 0);
-}
-
-void Repairer::OfferHandover(Holding& holding, const ManifestFlow& flow, Handover handover,
-                             HostId holder, uint32_t refusal_count) {
-  CreateTask({holding.key, flow.attempt.flow_id}, holder, refusal_count).handover = handover;
-  PayloadSlicer slicer(1);
-  copy_sender_.StartCopy(holder, holding.key,
-                         {.spec = holding.spec,
-                          .receiver = services_.options.host,
-                          .attempt = flow.attempt,
-                          .has_alternative = true,
-                          .is_handover = true},
-                         holding.storage.GetPayload(flow, slicer), IfUnreachable::kRefuse);
-}
-
-// After the loss of this disk, the manifest must not name a holder that has erased its copy.
-void Repairer::AcknowledgeHandover(Handover handover) {
-  handover.request.is_ack = true;
-  facts_.WaitUntilCommitted(0s, [this, handover] {
-    CopyHandoverFrame frame = handover.request;
-    const ManifestFlow* flow = FindFlow({frame.key, frame.attempt.flow_id}).second;
-    const bool is_listed = flow != nullptr && flow->attempt == frame.attempt;
-    if (is_listed && (flow->holder == handover.source || flow->state != FlowState::kStored)) return;
-    // An accepted manifest without the attempt, or with its release, is as much evidence.
-    const Holding* holding = inventory_.FindHolding(frame.key);
-    frame.has_evidence =
-        is_listed ||
-        (holding != nullptr && holding->state == HoldingState::kRetained &&
-         holding->HasAcceptableManifest() && holding->manifest->GetDigest() == holding->digest);
-    transmitter_.Post(handover.source, frame);
-  });
-}
-
 void Repairer::HandleTimeout(Id id) {
   const Task& task = tasks_.at(id);
   const auto [holding, flow] = FindFlow(id);
   if (flow == nullptr) return FinishTask(id.first, id.second);
   const uint32_t refusal_count = task.refusal_count + 1;
   if (task.handover) {
+    if (task.handover->request.is_surplus_query) return FinishTask(id.first, id.second);
     const std::optional<HostId> holder = ChooseHolder(id, task.holder, refusal_count);
     const bool abandons_relocation = task.handover->request.is_relocation &&
                                      (refusal_count >= RepairTuning::kMaxPromptRefusalCount ||
@@ -544,6 +502,8 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
     if (flow == nullptr || flow->state == FlowState::kStored) return;
     if (flow->holder == peer) MarkLost(*holding, *flow);
   } else if (frame.result == CopyResult::kRefused) {
+    // Only its result may be lost.
+    if (peers_.IsUnreachable(peer)) surplus_notices_[peer] = ++surplus_notice_count_;
     return task.retry.Start(peer,
                             task.refusal_count < RepairTuning::kMaxPromptRefusalCount
                                 ? 0s
@@ -557,7 +517,8 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
     ConfirmCopy(peer, frame.key, frame.attempt);
   } else if (flow != nullptr && flow->attempt == frame.attempt &&
              flow->state == FlowState::kStored) {
-    holding->manifest->SetHolder(*flow, peer);
+    task.handover->request.is_surplus_query ? RecordHolder(*holding, *flow, peer)
+                                            : holding->manifest->SetHolder(*flow, peer);
     if (holding->manifest->WriteParts(/*includes_last_part=*/false))
       AcknowledgeHandover(*task.handover);
   }

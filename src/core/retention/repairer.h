@@ -38,6 +38,12 @@ class Repairer {
   void HandleMembership();
   // Acknowledges the request of `source` once the flow has two copies without that host's.
   void HandOverCopy(HostId source, const CopyHandoverFrame& frame);
+  // The same, unless `source` is the holder. It gets no response while the flow needs a repair.
+  void HandleSurplusQuery(HostId source, const CopyHandoverFrame& frame);
+  // Call at each heartbeat of `holder`. Tells it if this host has stopped counting one of its
+  // copies.
+  void SendSurplusNotice(HostId holder);
+  void HandleSurplusAck(HostId holder, const SurplusNoticeFrame& frame);
 
   // The flow of a running coflow has no confirmed second copy. Its holder is asked for one after
   // `delay`, with the coflow's deadline, unless it has confirmed one by then. A holder in this
@@ -94,6 +100,7 @@ class Repairer {
   struct Handover {
     HostId source = kUnknownHost;
     CopyHandoverFrame request;
+    HostId successor = kUnknownHost;  // The host that is offered the flow.
   };
   // An offer to the holder, or a request from it.
   struct Task {
@@ -144,6 +151,8 @@ class Repairer {
   void OfferHandover(Holding& holding, const ManifestFlow& flow, Handover handover, HostId holder,
                      uint32_t refusal_count);
   void AcknowledgeHandover(Handover handover);
+  void ConfirmSurplusCopies();
+  void SendHandoverAck(const Handover& handover);
   void HandleTimeout(Id id);
 
   NodeServices& services_;
@@ -165,8 +174,12 @@ class Repairer {
   std::map<Id, Task> tasks_;
   // The position of each search for a holder: the host of the flow's task or queue entry.
   absl::btree_map<Id, HostId> candidates_;
-  absl::btree_map<Id, UncopiedFlow> uncopied_flows_;  // Those of RequireCopy.
-  std::deque<std::pair<Time, Id>> awaited_copies_;    // Until their holders are asked.
+  absl::btree_map<Id, UncopiedFlow> uncopied_flows_;   // Those of RequireCopy.
+  std::deque<std::pair<Time, Id>> awaited_copies_;     // Until their holders are asked.
+  absl::btree_map<HostId, uint64_t> surplus_notices_;  // The notice_count, until it is echoed.
+  uint64_t surplus_notice_count_ = 0;
+  std::vector<Handover> surplus_queries_;  // Until ConfirmSurplusCopies.
+  Timer surplus_timer_{services_.timers, [this] { ConfirmSurplusCopies(); }};
   Timer timer_;
   Timer awaited_copy_timer_;
   Timer start_timer_;
