@@ -2,18 +2,23 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "base/error.h"
 #include "base/xxh3.h"
 #include "cli/admin.h"
 #include "cli/description.h"
 #include "cli/file_io.h"
 #include "cli/quantity.h"
+#include "doctor/probe_client.h"
 #include "ipc/report_json.h"
 
 namespace coflow {
 namespace {
 
 constexpr Duration kOrphanReadTimeout = std::chrono::seconds(60);
+constexpr Duration kOrphanReviewTimeout = std::chrono::seconds(10);
+constexpr Duration kOrphanReviewPollInterval = std::chrono::milliseconds(20);
 
 struct Orphan {
   nlohmann::json copy;  // Identifies it in requests.
@@ -38,6 +43,9 @@ class OrphansCommand : public DaemonCommand {
     DaemonCommand::AddOptions(app);
   }
 
+  // Whether ApplyAction may run while more of the selected flows can become orphans. The command
+  // then fails in any case.
+  [[nodiscard]] virtual bool AcceptsIncompleteList() const { return true; }
   // Adds its own results to `json`.
   virtual Result<> ApplyAction(AdminClient& admin, const Orphan& orphan, nlohmann::json& json) = 0;
   // `count` orphans with `byte_count` bytes have been printed.
@@ -48,7 +56,14 @@ class OrphansCommand : public DaemonCommand {
                                const Output& output) override {
     const Result<HostNames> hosts = LoadHostNames(admin);
     if (!hosts) return tl::unexpected(hosts.error());
-    const Result<std::vector<Orphan>> orphans = SelectOrphans(admin, *hosts);
+    const Result<Filter> is_selected = ParseCoflowFilter();
+    if (!is_selected) return tl::unexpected(is_selected.error());
+    const Result<HostId> selected_receiver = ParseReceiverFilter(*hosts);
+    if (!selected_receiver) return tl::unexpected(selected_receiver.error());
+    const Result<> reviewed = WaitForReview(admin, *hosts, *selected_receiver);
+    if (!reviewed && !AcceptsIncompleteList()) return tl::unexpected(reviewed.error());
+    const Result<std::vector<Orphan>> orphans =
+        SelectOrphans(admin, *is_selected, *selected_receiver);
     if (!orphans) return tl::unexpected(orphans.error());
     std::vector<std::vector<std::string>> rows{
         {"ID", "OWNER", "RECEIVER", "FLOW", "SIZE", "KEPT FOR", "CAUSE"}};
@@ -73,9 +88,11 @@ class OrphansCommand : public DaemonCommand {
       byte_count += orphan.size;
     }
     if (!output.IsJson() && !orphans->empty()) output.PrintResult({}, FormatTable(rows));
+    if (!reviewed) return tl::unexpected(reviewed.error());
     return FinishAction(output, orphans->size(), byte_count);
   }
 
+  [[nodiscard]] bool HasCoflowFilter() const { return coflow_option_->count() > 0; }
   [[nodiscard]] bool HasFilter() const {
     return coflow_option_->count() + receiver_option_->count() > 0;
   }
@@ -101,11 +118,29 @@ class OrphansCommand : public DaemonCommand {
     return id && *id < kUnknownHost ? static_cast<HostId>(*id) : hosts.Resolve(receiver_);
   }
 
-  Result<std::vector<Orphan>> SelectOrphans(AdminClient& admin, const HostNames& hosts) const {
-    const Result<Filter> is_selected = ParseCoflowFilter();
-    if (!is_selected) return tl::unexpected(is_selected.error());
-    const Result<HostId> receiver = ParseReceiverFilter(hosts);
-    if (!receiver) return tl::unexpected(receiver.error());
+  // Fails if the daemon has not found all the orphans of `receiver` by kOrphanReviewTimeout.
+  static Result<> WaitForReview(AdminClient& admin, const HostNames& hosts, HostId receiver) {
+    for (const Time deadline = Clock::now() + kOrphanReviewTimeout;;) {
+      const auto info = ExecuteAdmin(admin, AdminCommand::kGetInfo);
+      if (!info) return tl::unexpected(info.error());
+      std::vector<std::string> names;
+      for (const HostId host : info->value("receivers_in_orphan_review", std::vector<HostId>())) {
+        if (receiver == kUnknownHost || receiver == host) names.push_back(hosts.GetName(host));
+      }
+      if (names.empty()) return {};
+      if (Clock::now() >= deadline) {
+        return MakeError(ErrorCode::kUnavailable,
+                         "more flows for {} may be orphans, which needs a quorum there to decide; "
+                         "repeat the command once `coflow doctor` there shows that the host has "
+                         "caught up, or select another --receiver",
+                         AbbreviateNames(names));
+      }
+      std::this_thread::sleep_for(kOrphanReviewPollInterval);
+    }
+  }
+
+  static Result<std::vector<Orphan>> SelectOrphans(AdminClient& admin, const Filter& is_selected,
+                                                   HostId receiver) {
     std::vector<Orphan> orphans;
     for (auto arguments = nlohmann::json::object();;) {
       const auto page = ExecuteAdmin(admin, AdminCommand::kListOrphans, arguments);
@@ -117,8 +152,7 @@ class OrphansCommand : public DaemonCommand {
         Orphan orphan{entry.at("copy"), *spec, entry.at("size"), entry.at("cause"),
                       Duration(entry.at("time_left_ns").get<int64_t>())};
         arguments["after"] = orphan.copy;
-        if ((*is_selected)(orphan) &&
-            (*receiver == kUnknownHost || *receiver == orphan.GetReceiver())) {
+        if (is_selected(orphan) && (receiver == kUnknownHost || receiver == orphan.GetReceiver())) {
           orphans.push_back(std::move(orphan));
         }
       }
@@ -267,6 +301,7 @@ class PruneOrphansCommand final : public OrphansCommand {
     if (selects_all_ || HasFilter()) return OrphansCommand::RunOnDaemon(admin, info, output);
     return MakeError(ErrorCode::kInvalidArgument, "pass --coflow, --receiver or --all");
   }
+  [[nodiscard]] bool AcceptsIncompleteList() const override { return HasCoflowFilter(); }
   Result<> ApplyAction(AdminClient& admin, const Orphan& orphan,
                        nlohmann::json& /*json*/) override {
     return ExecuteAdmin(admin, AdminCommand::kPruneOrphans, {{"copy", orphan.copy}})

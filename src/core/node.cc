@@ -347,6 +347,11 @@ std::vector<OrphanReport> Node::ListOrphans(Time now, const std::optional<CopyId
                        : std::vector<OrphanReport>();
 }
 
+std::vector<HostId> Node::ListReceiversInOrphanReview() const {
+  return impl_->stored ? impl_->stored->GetOrphans().ListReceiversInReview()
+                       : std::vector<HostId>();
+}
+
 Result<PayloadRef> Node::GetOrphanPayload(const CopyId& id) {
   if (impl_->stored) return impl_->stored->GetOrphans().GetPayload(id);
   return MakeError(ErrorCode::kInvalidArgument, "a node without a data_directory has no orphans");

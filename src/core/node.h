@@ -103,6 +103,8 @@ class Node {
   // The next kMaxOrphanPageSize orphans after the one with id `after`. Those of one coflow and
   // receiver are adjacent.
   [[nodiscard]] std::vector<OrphanReport> ListOrphans(Time now, const std::optional<CopyId>& after);
+  // The receivers, this host included, for which ListOrphans is not yet complete.
+  [[nodiscard]] std::vector<HostId> ListReceiversInOrphanReview() const;
   // The bytes are on the disk. They are intact only if their checksum is `id.checksum`.
   [[nodiscard]] Result<PayloadRef> GetOrphanPayload(const CopyId& id);
   // Starts to erase the orphans of one coflow and receiver. Returns false if there are none.

@@ -71,8 +71,16 @@ Finding CheckQuarantine(const nlohmann::json& node) {
       "recover --assume-current`."};
 }
 
-Finding CheckOrphans(const nlohmann::json& node) {
+Finding CheckOrphans(const nlohmann::json& info) {
+  const nlohmann::json& node = info.at("node");
   const auto count = node.at("orphaned_flows").get<uint64_t>();
+  if (const auto receivers = info.value("receivers_in_orphan_review", std::vector<HostId>());
+      !receivers.empty()) {
+    return {"orphans", Severity::kWarning,
+            fmt::format("{} of the flows are orphaned so far, and those for hosts {} are unchecked",
+                        count, fmt::join(receivers, ", ")),
+            "Run `coflow doctor` again in a few seconds. If this stays, run it on those hosts."};
+  }
   if (count == 0) return {"orphans", Severity::kOk, "no flow is orphaned"};
   return {
       "orphans", Severity::kWarning,
@@ -87,7 +95,7 @@ std::vector<Finding> CheckDurability(const nlohmann::json& info) {
   // The node has no data directory, or the daemon is still that of 0.6.0.
   if (!info.contains("directory_id")) return {};
   std::vector<Finding> findings{CheckDirectoryId(info), CheckHistory(info.at("history")),
-                                CheckQuarantine(info.at("node")), CheckOrphans(info.at("node"))};
+                                CheckQuarantine(info.at("node")), CheckOrphans(info)};
   if (auto finding = CheckRecoveryId(info.at("history"))) findings.push_back(std::move(*finding));
   return findings;
 }

@@ -210,6 +210,7 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
   if (store_) {
     info["directory_id"] = fmt::format("{:016x}", store_->GetDirectoryId());
     info["detects_restores"] = detects_restores_;
+    info["receivers_in_orphan_review"] = node_->ListReceiversInOrphanReview();
   }
   if (const auto error = node_->GetDrainError()) info["drain_error"] = error->message;
   if (const auto error = node_->GetFencingError()) info["fencing_error"] = error->message;

@@ -70,6 +70,22 @@ class OrphanTest : public QuorumTest {
     GetHost(host).Wake();
     return has_pruned;
   }
+  std::vector<HostId> ListReceiversInReview(HostId host) {
+    return GetHost(host).GetNode().ListReceiversInOrphanReview();
+  }
+  void WaitForReview(HostId host) {
+    ASSERT_TRUE(cluster->RunUntil([&] { return ListReceiversInReview(host).empty(); }, 20s));
+  }
+  // The witnesses of host 0 erase its manifests, and host 5 loses its copies.
+  void RemoveReceiverTemporarily() {
+    GetHost(0).Kill();
+    Restart(sender, /*wipe_disk=*/true);
+    cluster->RunFor(10s);
+    cluster->SetMembers({0}, false);
+    cluster->RunFor(2 * cluster->GetOptions().node.copy_retention);
+    cluster->SetMembers({0}, true);
+    cluster->RunFor(10s);
+  }
   void ExpectNothingStored() {
     const NodeMetrics metrics = cluster->SumMetrics();
     EXPECT_EQ(metrics.orphaned_flows, 0U);
@@ -510,6 +526,130 @@ TEST_F(OrphanTest, EmptyDiskKeepsTheCopyThatItWroteBeforeItsFirstContactWithTheR
   StartHosts({0, 1, 2, 3, 4});
   cluster->RunFor(60s);
   ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
+// K1708.
+TEST_F(OrphanTest, EmptyDiskKeepsTheCopyOfACoflowFromBeforeItsFirstContactWithTheLead) {
+  Coflow coflow = StoreFlows(1, kFlowBytes);
+  for (HostId host = 0; host <= sender; ++host) LoseHost(host);
+  StartHosts({0, 1, 2, 3, 4, 5});
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), ErrorCode::kOutcomeUnknown);
+  cluster->RunFor(60s);
+  ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
+// K1702.
+TEST_F(OrphanTest, RestoredReceiverKeepsFlowsWhoseManifestsItsDeputyHasErased) {
+  StartWithOptions({.copy_retention = 60s});
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  cluster->RunFor(10s);
+  RemoveReceiverTemporarily();
+  RestoreFiles(TakeSnapshots({0}));
+  cluster->RunFor(5min);
+  ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
+}
+
+// K1710. The receiver dies before it has stored the watermark of the manifest.
+TEST_F(OrphanTest, CrashDuringTheCatchUpAfterARemovalErasesNothing) {
+  StartWithOptions({.copy_retention = 60s});
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  cluster->RunFor(1s);
+  RemoveReceiverTemporarily();
+  StartHosts({0});
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().catching_up == 0; }));
+  GetHost(0).LosePower();
+  StartHosts({0});
+  cluster->RunFor(5min);
+  ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
+}
+
+// K1741.
+TEST_F(OrphanTest, StartAppliesARemovalToEveryCopy) {
+  for (int count = 0; count < 600; ++count) StoreFlows(1, 10);
+  GetHost(sender).Kill();
+  RemoveHosts({0});
+  StartHosts({sender});
+  EXPECT_THAT(ListReceiversInReview(sender), testing::ElementsAre(0));
+  cluster->RunFor(50ms);
+  EXPECT_THAT(ListReceiversInReview(sender), IsEmpty());
+  EXPECT_EQ(ListOrphans(sender).size(), 600U);
+}
+
+// K1751.
+TEST_F(OrphanTest, EndOfARemovalRevertsEveryOrphanAtOnce) {
+  std::vector<Coflow> coflows;
+  while (coflows.size() < 300) coflows.push_back(StoreFlows(1, 10));
+  cluster->RunFor(2s);
+  cluster->SetMembers({0}, false);
+  cluster->RunFor(100ms);
+  ASSERT_EQ(CountOrphans(sender), 300U);
+  cluster->SetMembers({0}, true);
+  EXPECT_THAT(ListOrphans(sender), IsEmpty());
+  for (const Coflow& coflow : coflows) EXPECT_FALSE(PruneOrphans(sender, coflow));
+  cluster->RunFor(50ms);
+  EXPECT_EQ(CountOrphans(sender), 0U);
+  WaitForReview(sender);
+  EXPECT_EQ(GetHost(sender).GetMetrics().held_copies, 300U);
+}
+
+// K1751.
+TEST_F(OrphanTest, ReceiverReplacesACopyThatWasPrunedDuringItsRemoval) {
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  cluster->RunFor(2s);
+  GetHost(0).Pause();
+  cluster->SetMembers({0}, false);
+  cluster->RunFor(10ms);
+  ASSERT_TRUE(PruneOrphans(sender, coflow));
+  cluster->RunFor(10ms);
+  cluster->SetMembers({0}, true);
+  GetHost(0).Resume();
+  cluster->RunFor(10s);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+// K1725.
+TEST_F(LastPartnerTest, HolderMirrorsAPrunedCopyAgainOnceTheRemovalIsUndone) {
+  LoseHost(0);
+  cluster->RunFor(30s);
+  RemoveReceiver();
+  ASSERT_TRUE(PruneOrphans(1, coflow));
+  cluster->RunFor(10s);
+  ASSERT_EQ(GetHost(1).GetMetrics().held_copies, 0U);
+  cluster->SetMembers({0}, true);
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetHost(1).GetMetrics().held_copies, 1U);
+  EXPECT_EQ(cluster->SumMetrics().unrepaired_flows, 0U);
+}
+
+// K1726.
+TEST_F(OrphanTest, NewGenerationRevealsEveryOrphanAtOnce) {
+  for (int count = 0; count < 600; ++count) StoreFlows(1, 10);
+  cluster->RunFor(10s);
+  const Snapshots disks = TakeQuorumSnapshots();
+  for (int count = 0; count < 10; ++count) StoreFlows(1, 10);
+  cluster->RunFor(2s);
+  RestoreFiles(disks);
+  cluster->RunFor(10s);
+  EXPECT_THAT(ListReceiversInReview(sender), testing::ElementsAre(0));
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/false));
+  const Time start_time = cluster->GetTime();
+  WaitForReview(sender);
+  EXPECT_LT(cluster->GetTime() - start_time, 4s);
+  EXPECT_EQ(CountOrphans(sender), 10U);
+}
+
+// K1743.
+TEST_F(OrphanTest, HostWithoutAQuorumReportsThatItsListIsIncomplete) {
+  const Coflow coflow = SuspendHolding(RestoreKind::kFiles, 1000);
+  for (HostId host = 1; host <= 4; ++host) GetHost(host).Kill();
+  Restart(0);
+  cluster->RunFor(60s);
+  EXPECT_THAT(ListReceiversInReview(0), testing::Contains(0));
+  StartHosts({1, 2, 3, 4});
+  WaitForReview(0);
+  ExpectOrphans(0, coflow, 1, 1000, OrphanCause::kNoManifest);
 }
 
 }  // namespace

@@ -26,9 +26,12 @@ Deputy::Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, L
 }
 
 // The watermark stays, so that no old disk restores the facts. Every replica, even the owner's,
-// takes that for the owner's own erasure, so one host's cluster file must not decide it.
+// takes that for the owner's own erasure, so one host's cluster file must not decide it. The voters
+// first store the set's erased_version, by which a restored owner tells it from a release.
 void Deputy::EraseSliceIfAgreed() {
   if (table_.GetFacts().empty() || !group_.HasErasureAgreement()) return;
+  if (group_.GetWitnessSet().erased_version < table_.GetWatermark())
+    return group_.RecordErasure(table_.GetWatermark());
   const std::vector<FactId> ids = table_.EraseSlice();
   for (WitnessLink& link : group_.GetLinks()) {
     if (link.state != WitnessState::kScanned) continue;

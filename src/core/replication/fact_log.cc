@@ -347,6 +347,13 @@ void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
   differing_ids_.insert(ids.begin(), ids.end());
 }
 
+// Witnesses that were rolled back lack the fact too, and so does any later epoch that has caught up
+// from those.
+bool FactLog::WasErasedByWriter(FactVersion version) const {
+  return merged_watermark_.epoch == version.epoch && merged_watermark_ >= version &&
+         version > deputy_erased_version_;
+}
+
 void FactLog::AddRewrites(absl::btree_set<FactId> ids, bool are_inherited) {
   for (const auto& [id, entry] : table_.GetFacts()) {
     if (IsOfOtherHistory(entry.version)) ids.insert(id);
@@ -375,6 +382,8 @@ void FactLog::RewriteSlice() {
 
 void FactLog::FinishMerge() {
   const WitnessSet& set = group_.GetWitnessSet();
+  // A deputy records its erasure in a set of its own epoch, in which it writes no fact.
+  if (set.version.epoch != set.erased_version.epoch) deputy_erased_version_ = set.erased_version;
   EraseObsoleteFacts(set.erased_version);
   has_history_ |= IsFirstRecoveredSet(set);
   SetState(state_, CatchUpState::kRewriting);

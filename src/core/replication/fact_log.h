@@ -47,8 +47,9 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   [[nodiscard]] FactTable& GetTable() { return table_; }
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
   [[nodiscard]] const WitnessGroup& GetWitnessGroup() const { return group_; }
-  // The highest watermark of the witnesses' replicas that the catch-up has merged.
-  [[nodiscard]] FactVersion GetMergedWatermark() const { return merged_watermark_; }
+  // For a fact of `version` that the catch-up has erased: whether the replicas show that the
+  // incarnation that wrote it has gone on to erase it.
+  [[nodiscard]] bool WasErasedByWriter(FactVersion version) const;
 
   // For a response about this host's own facts.
   void HandleFrame(HostId peer, const WitnessResponse auto& frame) {
@@ -201,9 +202,10 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   FactGroups deferred_erasures_;
   absl::btree_set<FactId> differing_ids_;
   std::deque<Rewrite> rewrites_;
-  FactVersion merged_watermark_;
-  bool has_history_ = false;     // A merged replica had a watermark.
-  bool assume_current_ = false;  // Of this incarnation's RecoverHistory.
+  FactVersion merged_watermark_;       // The highest of the replicas that the catch-up has merged.
+  FactVersion deputy_erased_version_;  // Up to this version, a deputy may have erased the facts.
+  bool has_history_ = false;           // A merged replica had a watermark.
+  bool assume_current_ = false;        // Of this incarnation's RecoverHistory.
   bool is_draining_ = false;
   uint64_t last_epoch_ = 0;  // That AdvanceCommit has seen.
   uint64_t merged_sequence_ = 0;

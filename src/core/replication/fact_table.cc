@@ -64,10 +64,16 @@ void FactTable::DiscardUnreadableFacts() {
   log_.WaitUntilDurable(0s, [this, keys = std::move(keys)] {
     for (const CoflowKey key : keys) {
       for (const FactKind kind : {FactKind::kLead, FactKind::kReceiver}) {
-        if (!HasFacts(key, kind)) log_.GetStore().Drop(GetFactGroup(record_.owner, {key, kind}));
+        if (HasFacts(key, kind)) continue;
+        NotifyErasure({key, kind});
+        log_.GetStore().Drop(GetFactGroup(record_.owner, {key, kind}));
       }
     }
   });
+}
+
+void FactTable::NotifyErasure(const FactId& id) {
+  if (erasure_observer_) erasure_observer_(id, GetFactGroup(record_.owner, id));
 }
 
 bool FactTable::HasFacts(CoflowKey key, FactKind kind) const {
@@ -110,6 +116,7 @@ void FactTable::ApplyChange(const FactId& id, FactVersion version, PayloadRef va
     log_.AppendRecord(group, record, value);
     ReplaceEntry(id, entry, {version, std::move(value), log_.GetStore().GetAppendedSequence()});
   } else if (EraseFromMemory(id)) {
+    NotifyErasure(id);
     if (HasFacts(id.key, id.kind)) {
       log_.AppendRecord(group, record);
     } else {

@@ -39,6 +39,10 @@ class FactTable {
   // replica takes a new directory id, and so counts again only once it has been repaired.
   void DiscardUnreadableFacts();
 
+  // `observer` runs before the log gets an erasure of `id`, whose records are in `group`.
+  void SetErasureObserver(std::function<void(const FactId& id, Group group)> observer) {
+    erasure_observer_ = std::move(observer);
+  }
   // Replaces the fact, or erases it if `value` is null.
   void ApplyChange(const FactId& id, FactVersion version, PayloadRef value);
   // Erases the facts of the first kSliceSize keys and kinds. Returns the ids of those erasures.
@@ -92,6 +96,7 @@ class FactTable {
   [[nodiscard]] bool HasFacts(CoflowKey key, FactKind kind) const;
   // Returns true if there was one.
   bool EraseFromMemory(const FactId& id);
+  void NotifyErasure(const FactId& id);
   void ReplaceEntry(const FactId& id, Entry& entry, Entry replacement);
   void AppendReplicaRecord();
   // The ReplicaRecord at `sequence`, in the group of `kind`, is now the last.
@@ -100,6 +105,7 @@ class FactTable {
 
   NodeServices& services_;
   LogWriter& log_;
+  std::function<void(const FactId&, Group)> erasure_observer_;
   Map facts_;
   std::optional<Error> read_error_;  // Of a Restore, whose entry has no value.
   FactVersion watermark_;

@@ -83,6 +83,11 @@ bool WitnessGroup::HasErasureAgreement() const {
          std::ranges::all_of(voters, has_agreed) && std::ranges::none_of(links_, is_filling);
 }
 
+void WitnessGroup::RecordErasure(FactVersion version) {
+  coordination_.witnesses.erased_version = version;
+  ProposeSet(GetWitnessSet().current, std::nullopt);
+}
+
 size_t WitnessGroup::CountLaggingWitnesses() const {
   const WitnessSet& set = GetWitnessSet();
   const size_t count = std::ranges::count_if(GetWitnesses(), [&](HostId host) {

@@ -148,6 +148,9 @@ class WitnessGroup {
   // Whether all voters, and at least two, have set WitnessStateFrame::may_erase_facts, and every
   // session's replica is filled.
   [[nodiscard]] bool HasErasureAgreement() const;
+  // Proposes the set with `version` as its erased_version. It needs HasErasureAgreement, which is
+  // true again once every voter has stored that set.
+  void RecordErasure(FactVersion version);
 
   // What keeps an owner from an election or a commit at this moment, or kReady if nothing does.
   [[nodiscard]] HistoryStatus Diagnose() const;

@@ -22,33 +22,52 @@ void CopyStore::SendHeartbeat() {
   on_heartbeat_(receiver);
 }
 
-void CopyStore::SendHeldCopies(HostId receiver) {
+std::vector<CoflowKey> CopyStore::TakeRoutineKeys(HostId receiver, size_t max_count) {
   IdleSets& idle = idle_sets_.at(receiver);
-  const Membership& membership = *services_.options.membership;
-  const bool is_member = membership.Contains(receiver);
-  continuity_.LogDuePositions(receiver);
-  HeldCopiesFrame frame{.time = services_.now, .needs_mirror = idle.needs_mirror};
+  std::vector<CoflowKey> keys;
   auto key = idle.keys.lower_bound(idle.next_key);
-  while (frame.keys.size() <
-         std::min(idle.keys.size(), is_member ? kKeysPerHeartbeat : kSliceSize / 4)) {
+  while (keys.size() < std::min(idle.keys.size(), max_count)) {
     if (key == idle.keys.end()) key = idle.keys.begin();
-    frame.keys.push_back(*key++);
+    keys.push_back(*key++);
   }
-  const CoflowKey first_key = std::exchange(idle.next_key, frame.keys.back() + 1);
+  const CoflowKey first_key = std::exchange(idle.next_key, keys.back() + 1);
   // A receiver calls the copies of an unknown coflow obsolete, and an Offer may yet rely on them.
-  std::erase_if(frame.keys, is_sending_);
-  for (const CoflowKey idle_key : frame.keys) ApplyRemoval(idle_key, receiver);
-  if (frame.keys.empty() || !is_member) return;
+  std::erase_if(keys, is_sending_);
   // Each response costs the receiver a commit, and orphans can stay for days. They are named often
   // enough to find the record of a release.
-  if (std::ranges::all_of(frame.keys,
-                          [&](CoflowKey idle_key) { return IsOrphaned(idle_key, receiver); })) {
-    if (services_.now < idle.next_orphan_time) {
-      idle.next_key = first_key;
-      return;
-    }
-    idle.next_orphan_time = services_.now + services_.options.retry_period / 8;
+  if (keys.empty() || !std::ranges::all_of(keys, [&](CoflowKey idle_key) {
+        return IsOrphaned(idle_key, receiver);
+      })) {
+    return keys;
   }
+  if (services_.now < idle.next_orphan_time) {
+    idle.next_key = first_key;
+    return {};
+  }
+  idle.next_orphan_time = services_.now + services_.options.retry_period / 8;
+  return keys;
+}
+
+void CopyStore::SendHeldCopies(HostId receiver) {
+  IdleSets& idle = idle_sets_.at(receiver);
+  continuity_.LogDuePositions(receiver);
+  if (!services_.options.membership->Contains(receiver)) {
+    if (!services_.options.membership->IsRemoved(receiver)) return;
+    // The review has skipped these, because this host was sending them.
+    for (const CoflowKey key : ListUncheckedKeys(receiver, kSliceSize / 4))
+      ApplyRemoval(key, receiver);
+    return;
+  }
+  const std::vector<CoflowKey> unchecked_keys = ListUncheckedKeys(receiver, kKeysPerHeartbeat - 1);
+  HeldCopiesFrame frame{.time = services_.now,
+                        .keys = unchecked_keys.empty()
+                                    ? TakeRoutineKeys(receiver, kKeysPerHeartbeat)
+                                    : unchecked_keys,
+                        .needs_mirror = idle.needs_mirror};
+  if (frame.keys.empty()) return;
+  // A response identifies its heartbeat only by the time.
+  if (idle.heartbeat_time == services_.now && !idle.heartbeat_unchecked_keys.empty()) return;
+  idle.heartbeat_unchecked_keys = unchecked_keys;
   idle.heartbeat_time = services_.now;
   idle.heartbeat_boot_id = peers_.GetBootId(receiver);
   for (size_t index = 0; index < frame.keys.size(); ++index) {
@@ -57,6 +76,7 @@ void CopyStore::SendHeldCopies(HostId receiver) {
         !set.outcome.IsFinal(set.spec) && !IsOrphaned(frame.keys[index], receiver);
     frame.unknown_outcome_mask |= uint64_t{needs_outcome} << index;
   }
+  if (!unchecked_keys.empty()) frame.keys.push_back(kSentinelKey);
   frame.evidence.positions = continuity_.ListEarlierPositions(receiver);
   transmitter_.Post(receiver, frame);
 }
@@ -71,26 +91,6 @@ void CopyStore::ApplyRemoval(CoflowKey key, HostId receiver) {
   } else if (orphan != orphans_.GetEntries().end() &&
              orphan->second.cause == OrphanCause::kReceiverRemoved) {
     orphans_.RemoveEntry({key, receiver});
-  }
-}
-
-void CopyStore::HandleMembership() {
-  removal_cursor_ = {};
-  if (!services_.options.membership->removed_hosts.empty()) ApplyRemovalSlice();
-}
-
-void CopyStore::ApplyRemovalSlice() {
-  const std::set<HostId>& removed_hosts = services_.options.membership->removed_hosts;
-  size_t count = 0;
-  for (auto host = removed_hosts.lower_bound(removal_cursor_.first); host != removed_hosts.end();
-       ++host) {
-    removal_cursor_ = std::max(removal_cursor_, {*host, 0});
-    for (auto entry = keys_by_receiver_.lower_bound(removal_cursor_);
-         entry != keys_by_receiver_.end() && entry->first == *host; ++entry) {
-      removal_cursor_ = *entry;
-      if (++count > kSliceSize / 4) return removal_timer_.Set(services_.now + kSliceInterval);
-      if (!is_sending_(entry->second)) ApplyRemoval(entry->second, *host);
-    }
   }
 }
 
@@ -110,8 +110,19 @@ void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame&
   }
   continuity_.HandleResponse(receiver, frame);
   for (const auto& [key, outcome] : frame.outcomes) MergeOutcome(key, receiver, outcome);
+  bool has_finished_checks = false;
+  if (std::ranges::count(frame.keys, kSentinelKey) > 0) {
+    for (const CoflowKey key : std::exchange(idle->second.heartbeat_unchecked_keys, {})) {
+      if (std::ranges::count(frame.keys, key) == 0)
+        has_finished_checks |= idle->second.unchecked_keys.erase(key) > 0;
+    }
+  }
   // After an outage, more are likely to be obsolete.
-  if (ApplyVerdicts(receiver, frame) && idle_sets_.contains(receiver)) SendHeldCopies(receiver);
+  const bool has_applied_verdicts = ApplyVerdicts(receiver, frame);
+  if (idle_sets_.contains(receiver) &&
+      (has_applied_verdicts || (has_finished_checks && HasUncheckedSets(receiver)))) {
+    SendHeldCopies(receiver);
+  }
 }
 
 bool CopyStore::ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame) {
@@ -127,6 +138,11 @@ bool CopyStore::ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame)
     if (is_released || receiver == services_.options.host ||
         ((frame.evidence.orphan_mask & bit) == 0 && IsInCurrentGeneration(key, receiver))) {
       count += EraseSetSlice(key, receiver, kSliceSize - count, /*needs_tombstones=*/is_pending);
+    } else if (const HostId lead = set->spec.lead;
+               MayRepeatLostSend(*set) && lead != services_.options.host &&
+               services_.options.membership->Contains(lead) &&
+               peers_.GetLastHeardTime(lead) <= set->change_time) {
+      peers_.ProbePeer(lead, 1s);  // It may have restarted before it created the spec.
     } else if (!IsOrphaned(key, receiver)) {
       count += MarkOrphaned(key, receiver, OrphanCause::kUnknownToReceiver);
     }
@@ -190,9 +206,14 @@ bool CopyStore::IsReceiverContinuous(CoflowKey key, HostId receiver) {
   return ExportReceiverState(key, receiver) && continuity_.ListEarlierPositions(receiver).empty();
 }
 
+bool CopyStore::MayRepeatLostSend(const CopySet& set) const {
+  return set.is_unconfirmed_send && continuity_.MayPrecedeDirectory(set.spec);
+}
+
 bool CopyStore::IsInCurrentGeneration(CoflowKey key, HostId receiver) {
   const CopySet* set = FindSet(key, receiver);
-  return set != nullptr && set->generation == continuity_.GetGeneration(receiver);
+  return set != nullptr && set->generation == continuity_.GetGeneration(receiver) &&
+         !MayRepeatLostSend(*set);
 }
 
 bool CopyStore::IsFirstSetInCurrentGeneration(HostId receiver) {
@@ -203,6 +224,8 @@ void CopyStore::ConfirmCopies(CoflowKey key, HostId receiver) {
   CopySet* set = FindSet(key, receiver);
   if (set == nullptr) return;
   set->generation = continuity_.GetGeneration(receiver);
+  set->is_unconfirmed_send = false;
+  FinishCheck(key, receiver);
   if (IsOrphaned(key, receiver)) orphans_.RemoveEntry({key, receiver});
 }
 
@@ -210,6 +233,7 @@ bool CopyStore::MarkOrphaned(CoflowKey key, HostId receiver, OrphanCause cause) 
   CopySet* set = receiver == services_.options.host ? nullptr : FindSet(key, receiver);
   if (set == nullptr) return false;
   if (cause == OrphanCause::kUnknownToReceiver) set->generation = 0;
+  FinishCheck(key, receiver);
   orphans_.AddEntry({key, receiver}, cause);
   orphans_.SetSize({key, receiver}, set->copies.size(), set->total_size);
   return true;

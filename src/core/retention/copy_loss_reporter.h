@@ -1,5 +1,6 @@
-// Tells the hosts that rely on this host's copies that one was found damaged. They respond as to a
-// restart of this host, by offering every flow that they share with it.
+// Tells the hosts that rely on this host's copies that one was found damaged, or was erased as an
+// orphan. They respond as to a restart of this host, by offering every flow that they share with
+// it.
 #pragma once
 
 #include <algorithm>
@@ -15,11 +16,9 @@ class CopyLossReporter {
       : services_(services), transmitter_(transmitter), peers_(peers) {}
 
   // The delay lets the losses of one scrubber tick share a frame.
-  void ReportLoss(HostId host) {
-    Report& report = reports_.try_emplace(host, *this, host).first->second;
-    report.loss_count = ++loss_count_;
-    UpdateRetry(host, report);
-  }
+  void ReportLoss(HostId host) { StartReport(host).needs_repair = true; }
+  // The same, for a copy that this host no longer has to keep.
+  void ReportErasure(HostId host) { StartReport(host); }
   void HandleMembership() {
     for (auto& [host, report] : reports_) UpdateRetry(host, report);
   }
@@ -31,7 +30,8 @@ class CopyLossReporter {
 
   [[nodiscard]] size_t GetReportCount() const {
     return std::ranges::count_if(reports_, [&](const auto& entry) {
-      return services_.options.membership->Contains(entry.first);
+      return services_.options.membership->Contains(entry.first) &&
+             (entry.second.needs_repair || !peers_.IsUnreachable(entry.first));
     });
   }
 
@@ -41,9 +41,16 @@ class CopyLossReporter {
         : retry(reporter.peers_, [&reporter, host] { reporter.SendReport(host); }) {}
 
     uint64_t loss_count = 0;
+    bool needs_repair = false;
     Retry retry;
   };
 
+  Report& StartReport(HostId host) {
+    Report& report = reports_.try_emplace(host, *this, host).first->second;
+    report.loss_count = ++loss_count_;
+    UpdateRetry(host, report);
+    return report;
+  }
   void SendReport(HostId host) {
     transmitter_.Post(host, CopyLossFrame{reports_.at(host).loss_count});
   }

@@ -36,7 +36,10 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
   CopySet& set = sets_[key]
                      .try_emplace(record.receiver, *this, key, record.receiver, record.spec)
                      .first->second;
-  if (set.copies.empty()) keys_by_receiver_.emplace(record.receiver, key);
+  if (set.copies.empty()) {
+    keys_by_receiver_.emplace(record.receiver, key);
+    set.is_unconfirmed_send = is_sending_(key);
+  }
   set.change_time = services_.now;
   set.generation = std::min(set.generation, record.generation);
   set.idle_timer.SetIfEarlier(RoundUpToSecond(services_.now + kIdleCopyAge));
@@ -147,7 +150,7 @@ void CopyStore::AddBatch(CoflowKey key, CopyBatchRecord record, PayloadRef paylo
 }
 
 void CopyStore::FinishReplay() {
-  for (const auto& [receiver, key] : keys_by_receiver_) MarkIdle(key, receiver);
+  for (const auto& [receiver, key] : keys_by_receiver_) InsertIdleKey(key, receiver);
   for (const Group group : std::exchange(duplicate_groups_, {})) log_.GetStore().Drop(group);
 }
 
@@ -229,13 +232,20 @@ void CopyStore::NoteSource(const CopyId& id, HostId source) {
 CopyState CopyStore::RenewCopy(const CopyId& id) {
   if (CopySet* set = FindSet(id.key, id.receiver)) {
     set->change_time = services_.now;
-    if (IsOrphaned(id.key, id.receiver) && !services_.options.membership->IsRemoved(id.receiver))
+    if (IsOrphaned(id.key, id.receiver) && !services_.options.membership->IsRemoved(id.receiver)) {
       orphans_.RemoveEntry({id.key, id.receiver});
+      QueueCheck(id.key, id.receiver);
+    }
   }
   return GetState(id);
 }
 
 void CopyStore::MarkIdle(CoflowKey key, HostId receiver) {
+  InsertIdleKey(key, receiver);
+  QueueCheck(key, receiver);
+}
+
+void CopyStore::InsertIdleKey(CoflowKey key, HostId receiver) {
   if (!idle_sets_.contains(receiver)) monitor_.AddHost(receiver);
   idle_sets_[receiver].keys.insert(key);
   heartbeat_timer_.SetIfEarlier(services_.now + services_.AddJitter(kIdleCopyAge));
@@ -341,6 +351,7 @@ void CopyStore::EraseCopy(const CopyId& id) {
   if (sets_[key].empty()) sets_.erase(key);
   if (const auto idle = idle_sets_.find(receiver); idle != idle_sets_.end()) {
     idle->second.keys.erase(key);
+    idle->second.unchecked_keys.erase(key);
     if (!idle->second.keys.empty()) return;
     idle_sets_.erase(idle);
     monitor_.RemoveHost(receiver);

@@ -90,7 +90,7 @@ class CopyStore {
   void HandleFirstContact(HostId peer) {
     if (idle_sets_.contains(peer)) SendHeldCopies(peer);
   }
-  // Starts to make orphans of the copies for the receivers in removed_host_ids.
+  // Starts to apply the changes of removed_host_ids. The first call reviews every copy.
   void HandleMembership();
   void EraseCopy(const CopyId& id);
   // Erases the copies of all attempts of the flow.
@@ -155,6 +155,8 @@ class CopyStore {
   [[nodiscard]] bool IsOrphaned(CoflowKey key, HostId receiver) const {
     return receiver != services_.options.host && orphans_.HasEntry({key, receiver});
   }
+  // Those of whose copies more may be about to become orphans. A silent receiver is omitted.
+  [[nodiscard]] std::vector<HostId> ListReceiversInReview() const;
   [[nodiscard]] CopyTombstones& GetTombstones() { return tombstones_; }
   [[nodiscard]] size_t CountTombstonedCoflows() const { return tombstones_.CountCoflows(); }
   [[nodiscard]] bool IsSending(CoflowKey key) const { return is_sending_(key); }
@@ -193,9 +195,13 @@ class CopyStore {
     uint64_t total_size = 0;
     // The lowest of the copies, or that of the last confirmation; see ReceiverContinuity.
     uint32_t generation = UINT32_MAX;
-    Time change_time;  // Of the last new or renewed copy.
+    bool is_unconfirmed_send = false;  // A Send has created it, and no confirmation has followed.
+    Time change_time;                  // Of the last new or renewed copy.
     Timer idle_timer;
   };
+
+  // No coflow has this key, so a receiver calls it obsolete in each complete set of verdicts.
+  static constexpr CoflowKey kSentinelKey = ~CoflowKey{0};
 
   [[nodiscard]] CopySet* FindSet(CoflowKey key, HostId receiver);
   [[nodiscard]] Copy* FindCopy(const CopyId& id);
@@ -210,7 +216,11 @@ class CopyStore {
   bool InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group group,
                    const PayloadRef& payload, LogSequence sequence);
 
+  void InsertIdleKey(CoflowKey key, HostId receiver);
+
   // See copy_erasure.cc.
+  // See ReceiverContinuity::MayPrecedeDirectory.
+  [[nodiscard]] bool MayRepeatLostSend(const CopySet& set) const;
   [[nodiscard]] bool IsInCurrentGeneration(CoflowKey key, HostId receiver);
   // For a verdict without a release. Without evidence, it leaves the copy to the next heartbeat.
   void EraseUnusedCopy(const CopyId& id);
@@ -219,14 +229,30 @@ class CopyStore {
   bool ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame);
   // Makes the copies orphans while their receiver is in removed_host_ids.
   void ApplyRemoval(CoflowKey key, HostId receiver);
-  void ApplyRemovalSlice();
   void SendHeartbeat();
   void SendHeldCopies(HostId receiver);
+  // The next idle coflows of `receiver` in turn, or none if they are not due.
+  std::vector<CoflowKey> TakeRoutineKeys(HostId receiver, size_t max_count);
+
+  // See copy_review.cc. A review applies the removal of a receiver, or its end, to each set, and
+  // queues a check of those that the receiver may have lost.
+  void HandleNewGeneration(HostId receiver);
+  void StartReview(HostId receiver);
+  void ReviewSlice();
+  void QueueCheck(CoflowKey key, HostId receiver);
+  void FinishCheck(CoflowKey key, HostId receiver);
+  // Omits the coflows that this host is sending.
+  [[nodiscard]] std::vector<CoflowKey> ListUncheckedKeys(HostId receiver, size_t max_count) const;
+  [[nodiscard]] bool HasUncheckedSets(HostId receiver) const {
+    return !ListUncheckedKeys(receiver, 1).empty();
+  }
 
   // The coflows whose copies a receiver has not released promptly.
   struct IdleSets {
     absl::btree_set<CoflowKey> keys;
-    CoflowKey next_key = 0;  // To be named in a heartbeat.
+    CoflowKey next_key = 0;                     // To be named in a heartbeat.
+    absl::btree_set<CoflowKey> unchecked_keys;  // Heartbeats name these first, until a response.
+    std::vector<CoflowKey> heartbeat_unchecked_keys;  // Those of the last heartbeat.
     Time heartbeat_time;
     Time next_orphan_time = Time::min();  // Of a heartbeat that names only orphans.
     BootId heartbeat_boot_id = 0;         // Of the receiver at that time.
@@ -241,7 +267,8 @@ class CopyStore {
   OrphanTable& orphans_;
   std::function<bool(CoflowKey)> is_sending_;
   std::function<void(HostId)> on_heartbeat_;
-  ReceiverContinuity continuity_{services_, peers_, log_};
+  ReceiverContinuity continuity_{services_, peers_, log_,
+                                 [this](HostId receiver) { HandleNewGeneration(receiver); }};
   CopyTombstones tombstones_{services_, transmitter_, peers_, log_};
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;
   absl::btree_set<std::pair<HostId, CoflowKey>> keys_by_receiver_;  // Of `sets_`.
@@ -260,8 +287,9 @@ class CopyStore {
   std::map<HostId, IdleSets> idle_sets_;
   HostId next_receiver_ = 0;
   Timer heartbeat_timer_;
-  std::pair<HostId, CoflowKey> removal_cursor_;  // In `keys_by_receiver_`.
-  Timer removal_timer_{services_.timers, [this] { ApplyRemovalSlice(); }};
+  std::optional<std::set<HostId>> applied_removed_hosts_;  // Of the last HandleMembership.
+  std::map<HostId, CoflowKey> review_cursors_;
+  Timer review_timer_{services_.timers, [this] { ReviewSlice(); }};
 };
 
 }  // namespace coflow

@@ -23,7 +23,8 @@ void InventoryLoader::FinishReplay() {
         inventory_.facts_.GetTable().GetCurrentValue({key, FactKind::kReceiver, 0});
     const auto fact =
         change.value ? DecodeValue<ReceiverFact>(change.value->GetResidentBytes()) : std::nullopt;
-    if (fact && fact->is_sealed) origin.manifest_version = change.version;
+    if (fact ? fact->is_sealed : change.version != FactVersion{})
+      origin.manifest_version = change.version;
   }
   for (const CoflowKey key : std::exchange(unsynced_keys_, {})) {
     inventory_.log_.GetStore().Drop(MakeGroup(key, GroupKind::kInbound));
@@ -106,6 +107,21 @@ void InventoryLoader::LoadSlice() {
   on_recovered_();
 }
 
+bool InventoryLoader::IsOnlyEvidenceOfManifest(CoflowKey key) const {
+  const auto origin = origins_.find(key);
+  const Holding* holding = inventory_.FindHolding(key);
+  return origin != origins_.end() && origin->second.manifest_version &&
+         !inventory_.incarnations_.IsInherited(origin->second.first_sequence) &&
+         holding != nullptr && holding->state == HoldingState::kRestored;
+}
+
+// A refusal applies to all holdings, and makes orphans of them at once.
+bool InventoryLoader::HasUnloadedHoldings() const {
+  if (origins_.empty()) return false;
+  const Holding* holding = inventory_.FindHolding(origins_.begin()->first);
+  return holding == nullptr || !holding->is_refused;
+}
+
 bool InventoryLoader::MayHaveLostManifest(CoflowKey key, bool has_fact) const {
   const auto origin = origins_.find(key);
   if (origin == origins_.end()) return false;
@@ -119,10 +135,7 @@ bool InventoryLoader::MayHaveLostManifest(CoflowKey key, bool has_fact) const {
   // The witnesses of a removed host erase its manifests, and so does a release. But the release
   // would be in this log, unless the directory is from before it.
   if (!is_inherited) return !has_fact;
-  // The writer of the manifest must have gone on to end it. Witnesses that were rolled back lack it
-  // too, and so does any later epoch that has caught up from those.
-  const FactVersion watermark = facts.GetMergedWatermark();
-  return watermark.epoch != version->epoch || watermark < *version;
+  return !facts.WasErasedByWriter(*version);
 }
 
 void InventoryLoader::SuspendHolding(Holding& holding) {

@@ -33,6 +33,11 @@ class InventoryLoader {
   // verdict.
   std::vector<CopyId> TakeSuspectFlows(const Holding& holding);
 
+  // Whether a holding that is yet to be loaded had a manifest, and nothing but its facts show that.
+  [[nodiscard]] bool IsOnlyEvidenceOfManifest(CoflowKey key) const;
+  // Whether the log has flows that only the catch-up can show to be orphans or not.
+  [[nodiscard]] bool HasUnloadedHoldings() const;
+
   // Call once the facts have caught up.
   void StartRecovery(std::function<void()> on_recovered);
   // Stops a recovery, and lets the next one add the holdings of facts that are new by then.
@@ -42,7 +47,7 @@ class InventoryLoader {
   // What the log had of a holding before the catch-up.
   struct Origin {
     LogSequence first_sequence = 0;
-    std::optional<FactVersion> manifest_version;  // Of its sealed manifest.
+    std::optional<FactVersion> manifest_version;  // Of its sealed or unreadable manifest.
   };
 
   [[nodiscard]] bool MayHaveLostManifest(CoflowKey key, bool has_fact) const;

@@ -5,11 +5,14 @@
 namespace coflow {
 
 OrphanManager::OrphanManager(NodeServices& services, LogWriter& log, OrphanTable& table,
-                             Inventory& inventory, CopyStore& copies)
+                             Inventory& inventory, const InventoryLoader& loader, CopyStore& copies,
+                             CopyLossReporter& loss_reporter)
     : services_(services),
       table_(table),
       inventory_(inventory),
+      loader_(loader),
       copies_(copies),
+      loss_reporter_(loss_reporter),
       pruned_sets_(services, log, [this](OrphanTable::Id id) {
         pruned_sets_.RemoveEntry(id);
         return size_t{1};
@@ -37,8 +40,45 @@ void OrphanManager::HandleChange(const Holding& holding) {
   table_.SetSize(id, flows->CountFlows(FlowState::kStored), flows->GetTotalSize());
 }
 
+// After a crash, the log would otherwise show flows that have never had a manifest.
+void OrphanManager::HandleFactErasure(const FactId& id, Group group) {
+  if (id.kind == FactKind::kReceiver && loader_.IsOnlyEvidenceOfManifest(id.key))
+    table_.AddEntry({id.key, services_.options.host}, OrphanCause::kNoManifest, group.key);
+}
+
+void OrphanManager::NoteOffer(HostId source, HostId receiver) {
+  if (source == receiver || receiver == services_.options.host) return;
+  mirror_sources_[receiver].insert(source);
+  if (services_.options.membership->IsRemoved(receiver)) removed_receivers_.insert(receiver);
+}
+
+// The sources count the copies for which IsPruned was true as stored.
+void OrphanManager::HandleMembership() {
+  absl::erase_if(removed_receivers_, [&](HostId receiver) {
+    if (services_.options.membership->IsRemoved(receiver)) return false;
+    ReportToSources(receiver);
+    return true;
+  });
+}
+
+void OrphanManager::ReportToSources(HostId receiver) {
+  if (const auto sources = mirror_sources_.extract(receiver)) {
+    for (const HostId source : sources.mapped()) loss_reporter_.ReportErasure(source);
+  }
+}
+
 size_t OrphanManager::EraseSlice(OrphanTable::Id id) {
-  if (!IsOwn(id)) return copies_.EraseSetSlice(id.first, id.second, kSliceSize);
+  if (!IsOwn(id)) {
+    const OrphanTable::Entry& entry = table_.GetEntries().at(id);
+    if (IsRevoked(id, entry)) return 0;
+    // With the other cause, the receiver has said that it does not count these copies.
+    if (entry.cause == OrphanCause::kReceiverRemoved) loss_reporter_.ReportErasure(id.second);
+    // An expiry, too, must not be undone by the next pass of a mirror.
+    if (services_.options.membership->IsRemoved(id.second))
+      pruned_sets_.AddEntry(id, OrphanCause::kPruned);
+    ReportToSources(id.second);
+    return copies_.EraseSetSlice(id.first, id.second, kSliceSize);
+  }
   Holding* holding = inventory_.FindHolding(id.first);
   if (holding != nullptr && holding->state == HoldingState::kRestored) return 0;
   table_.RemoveEntry(id);
@@ -48,16 +88,19 @@ size_t OrphanManager::EraseSlice(OrphanTable::Id id) {
 }
 
 bool OrphanManager::PruneOrphans(OrphanTable::Id id) {
-  if (!IsListed(id) || !table_.PruneEntry(id)) return false;
-  if (services_.options.membership->IsRemoved(id.second))
-    pruned_sets_.AddEntry(id, OrphanCause::kPruned);
-  return true;
+  return IsListed(id) && table_.PruneEntry(id);
+}
+
+std::vector<HostId> OrphanManager::ListReceiversInReview() const {
+  std::vector<HostId> receivers = copies_.ListReceiversInReview();
+  if (loader_.HasUnloadedHoldings()) receivers.push_back(services_.options.host);
+  return receivers;
 }
 
 bool OrphanManager::IsListed(OrphanTable::Id id) const {
   const auto entry = table_.GetEntries().find(id);
   if (entry == table_.GetEntries().end() || entry->second.is_pruned) return false;
-  if (!IsOwn(id)) return true;
+  if (!IsOwn(id)) return !IsRevoked(id, entry->second);
   const Holding* holding = inventory_.FindHolding(id.first);
   return holding != nullptr && holding->FindOrphanedFlows() != nullptr;
 }

@@ -17,18 +17,20 @@ Error AddOrphanRemedy(const NodeMetrics& metrics, Error error) {
   return error;
 }
 
-void OrphanTable::RestoreRecord(const OrphanRecord& record) {
+void OrphanTable::RestoreRecord(const OrphanRecord& record, Group group) {
   const Id id{record.key, record.receiver};
   Entry& entry = entries_[id];
   entry.cause = record.cause;
+  if (std::exchange(entry.group, group) != group) entry.record_sequence = 0;
   entry.expiry = services_.now + services_.options.orphan_retention - record.age;
   ReplaceRecord(id, entry, log_.GetStore().GetReplaySequence());
 }
 
-void OrphanTable::AddEntry(Id id, OrphanCause cause) {
+void OrphanTable::AddEntry(Id id, OrphanCause cause, uint64_t group_key) {
   const auto [entry, is_new] =
       entries_.try_emplace(id, Entry{cause, services_.now + services_.options.orphan_retention});
   if (!is_new) return;
+  entry->second.group = MakeGroup(group_key, GroupKind::kOrphan);
   if (entries_.size() == 1 && cause != OrphanCause::kPruned) {
     services_.environment.LogWarning(
         fmt::format("flows for host {} have neither a manifest nor a known release, and are kept "
@@ -51,7 +53,7 @@ void OrphanTable::RemoveEntry(Id id) {
   const auto entry = entries_.extract(id);
   if (!entry) return;
   due_entries_.erase({entry.mapped().due_time, id});
-  log_.GetStore().Drop(GetGroup(id, entry.mapped()));
+  log_.GetStore().Drop(entry.mapped().group);
 }
 
 bool OrphanTable::PruneEntry(Id id) {
@@ -69,8 +71,7 @@ void OrphanTable::SetDueTime(Id id, Entry& entry, Time time) {
 }
 
 void OrphanTable::ReplaceRecord(Id id, Entry& entry, LogSequence sequence) {
-  if (entry.record_sequence != 0)
-    log_.GetStore().MarkReplaced(GetGroup(id, entry), entry.record_sequence);
+  if (entry.record_sequence != 0) log_.GetStore().MarkReplaced(entry.group, entry.record_sequence);
   entry.record_sequence = sequence;
   const Duration interval = services_.options.orphan_retention / kOrphanAgeRecordCount;
   SetDueTime(id, entry, std::min(entry.expiry, services_.now + std::max<Duration>(interval, 1s)));
@@ -78,7 +79,7 @@ void OrphanTable::ReplaceRecord(Id id, Entry& entry, LogSequence sequence) {
 
 void OrphanTable::LogEntry(Id id, Entry& entry) {
   const Duration age = services_.options.orphan_retention - (entry.expiry - services_.now);
-  log_.AppendRecord(GetGroup(id, entry), OrphanRecord{id.first, id.second, entry.cause, age});
+  log_.AppendRecord(entry.group, OrphanRecord{id.first, id.second, entry.cause, age});
   ReplaceRecord(id, entry, log_.GetStore().GetAppendedSequence());
 }
 

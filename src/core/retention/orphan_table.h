@@ -22,6 +22,7 @@ class OrphanTable {
     uint64_t flow_count = 0;
     uint64_t byte_count = 0;
     Time due_time;  // Of the expiry, or of the next record of the age.
+    Group group;    // Of its records.
     LogSequence record_sequence = 0;
   };
 
@@ -30,9 +31,12 @@ class OrphanTable {
   OrphanTable(NodeServices& services, LogWriter& log, std::function<size_t(Id)> erase_slice)
       : services_(services), log_(log), erase_slice_(std::move(erase_slice)) {}
 
-  void RestoreRecord(const OrphanRecord& record);
+  void RestoreRecord(const OrphanRecord& record, Group group);
   // Starts the retention, unless the entry exists.
-  void AddEntry(Id id, OrphanCause cause);
+  void AddEntry(Id id, OrphanCause cause) { AddEntry(id, cause, ComputeGroupKey(id, cause)); }
+  // Even on a full disk, the record is durable no later than the next drop of a group with
+  // `group_key`.
+  void AddEntry(Id id, OrphanCause cause, uint64_t group_key);
   // These two do nothing if there is no such entry.
   void SetSize(Id id, uint64_t flow_count, uint64_t byte_count);
   void RemoveEntry(Id id);
@@ -44,9 +48,8 @@ class OrphanTable {
 
  private:
   // An entry with the cause kPruned is in another table, and outlives that of the orphans.
-  static Group GetGroup(Id id, const Entry& entry) {
-    const CoflowKey key = entry.cause == OrphanCause::kPruned ? ~id.first : id.first;
-    return MakeGroup(ComputeFingerprint(id.second, key), GroupKind::kOrphan);
+  static uint64_t ComputeGroupKey(Id id, OrphanCause cause) {
+    return ComputeFingerprint(id.second, cause == OrphanCause::kPruned ? ~id.first : id.first);
   }
   void SetDueTime(Id id, Entry& entry, Time time);
   // `sequence` is that of a new record of the entry.

@@ -23,8 +23,16 @@ uint32_t ReceiverContinuity::GetGenerationOfNewCopy(HostId receiver) {
   return is_directory_new_ && !entry.IsBound() ? 0 : entry.record.generation;
 }
 
-void ReceiverContinuity::HandleIncarnation(HostId peer) {
+void ReceiverContinuity::HandleIncarnation(HostId peer, bool has_restarted) {
+  if (has_restarted) restarted_peers_.insert(peer);
   if (entries_.contains(peer)) UpdateEntry(peer);
+}
+
+bool ReceiverContinuity::MayPrecedeDirectory(const CoflowSpec& spec) const {
+  if (!is_directory_new_ || restarted_peers_.contains(spec.lead)) return false;
+  const NodeOptions& options = services_.options;
+  const BootId boot_id = spec.lead == options.host ? options.boot_id : peers_.GetBootId(spec.lead);
+  return boot_id != 0 && boot_id != spec.lead_boot_id;
 }
 
 ReceiverContinuity::Entry& ReceiverContinuity::UpdateEntry(HostId receiver) {
@@ -55,6 +63,7 @@ void ReceiverContinuity::StartGeneration(HostId receiver, Entry& entry) {
   ++entry.record.generation;
   entry.record.state.positions.clear();
   LogEntry(receiver, entry);
+  on_generation_(receiver);
 }
 
 void ReceiverContinuity::MergePosition(Entry& entry, const LogPosition& position) {

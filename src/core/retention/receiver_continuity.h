@@ -10,6 +10,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "core/peer/peers.h"
 #include "core/replication/log_writer.h"
@@ -20,13 +21,18 @@ namespace coflow {
 
 class ReceiverContinuity {
  public:
-  ReceiverContinuity(NodeServices& services, const Peers& peers, LogWriter& log)
-      : services_(services), peers_(peers), log_(log) {}
+  // `on_generation` gets the receiver of each new generation.
+  ReceiverContinuity(NodeServices& services, const Peers& peers, LogWriter& log,
+                     std::function<void(HostId)> on_generation)
+      : services_(services), peers_(peers), log_(log), on_generation_(std::move(on_generation)) {}
 
   void RestoreRecord(HostId receiver, const ContinuityRecord& record);
   // `incarnations` is this host's own.
   void FinishReplay(const IncarnationLog& incarnations);
-  void HandleIncarnation(HostId peer);
+  void HandleIncarnation(HostId peer, bool has_restarted);
+  // Whether this directory is new, and the first incarnation of the lead that it has seen has not
+  // created `spec`. The coflow can then have succeeded before any generation that this host knows.
+  [[nodiscard]] bool MayPrecedeDirectory(const CoflowSpec& spec) const;
 
   // Never 0.
   uint32_t GetGeneration(HostId receiver) { return UpdateEntry(receiver).record.generation; }
@@ -76,7 +82,9 @@ class ReceiverContinuity {
   NodeServices& services_;
   const Peers& peers_;
   LogWriter& log_;
+  std::function<void(HostId)> on_generation_;
   absl::btree_map<HostId, Entry> entries_;
+  absl::btree_set<HostId> restarted_peers_;
   bool is_directory_new_ = false;
 };
 

@@ -76,8 +76,10 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                  inventory_, receipts_, placement_, repairer_, scrubber_,
                  std::bind_front(&Sender::HandleLocalFlowStored, &sender_)}) {
   ReplayLog();
-  witness_.HandleMembership();
+  facts_.GetTable().SetErasureObserver(
+      std::bind_front(&OrphanManager::HandleFactErasure, &orphans_));
   facts_.Start();
+  HandleMembership();
 }
 
 void StoredCoflows::ReplayLog() {
@@ -132,7 +134,7 @@ void StoredCoflows::ReplayLog() {
             [&](const ContinuityRecord& record) {
               copies_.GetContinuity().RestoreRecord(static_cast<HostId>(key), record);
             },
-            [&](const OrphanRecord& record) { orphans_.RestoreRecord(record); },
+            [&](const OrphanRecord& record) { orphans_.RestoreRecord(record, group); },
             [&](const CopyTombstoneRecord& record) {
               copies_.GetTombstones().InsertTombstone(record, key);
             },
@@ -252,7 +254,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   if (facts_.GetWitnessGroup().GetWitnesses().empty())
     repairer_.CheckHolder(services_.options.host);
   mirror_.CheckPartner(peer);
-  copies_.GetContinuity().HandleIncarnation(peer);
+  copies_.GetContinuity().HandleIncarnation(peer, has_restarted);
   if (!has_restarted) copies_.HandleFirstContact(peer);
   search_.HandleIncarnation(peer);
   sender_.HandleIncarnation(peer);
@@ -269,6 +271,7 @@ void StoredCoflows::HandleMembership() {
   copies_.HandleMembership();
   mirror_.HandleMembership();
   handover_.HandleMembership();
+  orphans_.HandleMembership();
   loss_reporter_.HandleMembership();
 }
 

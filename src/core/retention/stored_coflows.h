@@ -170,10 +170,11 @@ class StoredCoflows {
   OrphanTable orphan_table_{services_, log_,
                             [this](OrphanTable::Id id) { return orphans_.EraseSlice(id); }};
   CopyStore copies_;
-  OrphanManager orphans_{services_, log_, orphan_table_, inventory_, copies_};
   LegacyCopyReporter legacy_reporter_;
   LegacyCopyCollector legacy_collector_;
   CopyLossReporter loss_reporter_;
+  OrphanManager orphans_{services_, log_,    orphan_table_, inventory_,
+                         loader_,   copies_, loss_reporter_};
   Scrubber scrubber_;
   CopySearch search_;
   OutcomeSearch outcome_search_;

@@ -12,6 +12,7 @@ void StoredCoflows::HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
+  orphans_.NoteOffer(peer, frame.receiver);
   // A refusal would end the mirror of the source's other copies too, so only a drain gets one.
   if (orphans_.IsPruned({key, frame.receiver})) {
     const CopyResult result = frame.is_handover ? CopyResult::kRefused : CopyResult::kStored;
