@@ -9,6 +9,25 @@ class RepairConvergenceTest : public RebuildFixture {
   std::optional<ErrorCode> GetReadError(FlowId flow_id) {
     return GetError(GetHost(kReceiverHost).Submit(ReadRequest{stored.spec, {flow_id}}));
   }
+  void StartHosts(const std::vector<HostId>& hosts) {
+    for (const HostId host : hosts) ASSERT_TRUE(GetHost(host).Start());
+  }
+  void StopHostsFor(const std::vector<HostId>& hosts, Duration duration) {
+    for (const HostId host : hosts) GetHost(host).Kill();
+    cluster->RunFor(duration);
+    StartHosts(hosts);
+  }
+  uint64_t CountCopies() { return cluster->SumMetrics().held_copies; }
+  // Leaves one surplus copy of each flow on kHolderHost, and returns the new holders.
+  std::vector<HostId> ReplaceHolder() {
+    cluster->GetFabric().Partition({kHolderHost}, PartitionDirection::kOutbound);
+    cluster->RunFor(10s);
+    std::vector<HostId> holders;
+    for (HostId host = kLeadHost; host < cluster->GetOptions().host_count; ++host) {
+      if (GetHost(host).GetMetrics().held_copies > 0) holders.push_back(host);
+    }
+    return holders;
+  }
 };
 
 TEST_F(RepairConvergenceTest, RepairFindsTheFewRunningHosts) {
@@ -77,6 +96,134 @@ TEST_F(RepairConvergenceTest, ManifestKeepsAnOmittedHolderUntilItsSuccessorHasTh
   ASSERT_TRUE(GetHost(kHolderHost).Start());
   cluster->RunFor(5s);
   EXPECT_EQ(GetReadError(0), std::nullopt);
+}
+
+TEST_F(RepairConvergenceTest, RollingRebootsOfEveryRackLeaveTwoCopies) {
+  constexpr HostId kHostCount = 12;
+  constexpr HostId kRackCount = 4;
+  constexpr uint64_t kFlowBytes = 3000;
+  constexpr uint64_t kFlowsPerHost = 2 * (kHostCount - 1);
+  SimulatedClusterOptions options{.host_count = kHostCount};
+  options.node.storage_quota_bytes = kFlowsPerHost * kFlowBytes * 10 / 3;
+  for (HostId host = 0; host < kHostCount; ++host)
+    options.labels.push_back({fmt::format("rack{}", host % kRackCount)});
+  StartInHashOrder(std::move(options));
+  cluster->RunFor(1s);
+  const auto store_coflow = [&](HostId receiver, uint64_t flow_count) {
+    std::vector<ExpectedFlow> flows;
+    for (FlowId id = 0; id < flow_count; ++id) {
+      flows.push_back(
+          {id, receiver, static_cast<HostId>((receiver + 1 + id % (kHostCount - 1)) % kHostCount)});
+    }
+    Coflow coflow = Launch(receiver, {.timeout = 20s, .flows = flows}, kFlowBytes);
+    ExpectOnTime(coflow);
+    return coflow;
+  };
+  std::vector<Coflow> coflows;
+  for (HostId host = 0; host < kHostCount; ++host)
+    coflows.push_back(store_coflow(host, kFlowsPerHost));
+  for (int count = 0; count < 3 * kRackCount; ++count) {
+    const HostId rack = count % kRackCount;
+    StopHostsFor({rack, static_cast<HostId>(rack + 4), static_cast<HostId>(rack + 8)}, 10s);
+    cluster->RunFor(3s);
+  }
+  cluster->RunFor(15s);
+  EXPECT_EQ(CountCopies(), kHostCount * kFlowsPerHost);
+  EXPECT_EQ(cluster->SumMetrics().unrepaired_flows, 0);
+  for (HostId host = 0; host < kHostCount; ++host) store_coflow(host, 3);
+  for (const HostId host : {0, 4, 8}) LoseDisk(host);
+  StartHosts({0, 4, 8});
+  for (HostId host = 0; host < kHostCount; ++host)
+    EXPECT_EQ(ReadVerified(coflows[host], host, kFlowBytes).size(), kFlowsPerHost);
+}
+
+TEST_F(RepairConvergenceTest, HolderThatHasNotNoticedItsReplacementFreesItsCopies) {
+  StoreFlows(200, 100);
+  cluster->RunFor(5s);
+  // It still hears the receiver.
+  ReplaceHolder();
+  ASSERT_EQ(CountCopies(), 400);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(5s);
+  EXPECT_EQ(CountCopies(), 200);
+  ExpectFlowsAfterDiskLoss(kReceiverHost);
+}
+
+TEST_F(RepairConvergenceTest, MirrorsOfReleasedAndUnreleasedFlowsAreFreed) {
+  StoreFlows(10, 100);
+  ASSERT_EQ(GetError(GetHost(kReceiverHost).Submit(ReleaseRequest{stored.spec, {0, 1, 2}})),
+            std::nullopt);
+  StopHostsFor({kReceiverHost}, 10s);
+  ASSERT_EQ(CountCopies(), 20);
+  cluster->RunFor(5s);
+  EXPECT_EQ(CountCopies(), 10);
+  EXPECT_EQ(GetHost(kHolderHost).GetMetrics().held_copies, 10);
+}
+
+TEST_F(RepairConvergenceTest, SurplusCopyStaysUntilTheHolderConfirmsItsOwn) {
+  StoreFlows(1, 100);
+  const std::vector<HostId> holders = ReplaceHolder();
+  ASSERT_EQ(holders.size(), 1);
+  LoseDisk(holders.front());
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(3s);
+  EXPECT_EQ(GetHost(kHolderHost).GetMetrics().held_copies, 1);
+  ExpectFlowsAfterDiskLoss(kReceiverHost);
+}
+
+TEST_F(RepairConvergenceTest, DelayedResponseFreesNoCopyOnWhichTheReceiverCountsAgain) {
+  Start({.host_count = 3});
+  StoreFlows(1, 100);
+  ASSERT_EQ(ReplaceHolder(), std::vector{kLeadHost});
+  std::optional<SimulatedDatagram> response;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (!HasFrame<CopyHandoverFrame>(datagram, &CopyHandoverFrame::has_evidence)) return true;
+    response = datagram;
+    return false;
+  });
+  cluster->GetFabric().HealPartitions();
+  ASSERT_TRUE(cluster->RunUntil([&] { return response.has_value(); }));
+  // The holder has lost its copy and refuses a new one, so the receiver returns to the first.
+  LoseDisk(kLeadHost);
+  GetHost(kLeadHost).SetStoreKind(StoreKind::kNone);
+  StartHosts({kLeadHost});
+  cluster->RunFor(1500ms);
+  ASSERT_EQ(CountUnrepairedFlows(kReceiverHost), 0);
+  cluster->GetFabric().Inject(cluster->GetTime(), response.value());
+  cluster->RunFor(1s);
+  EXPECT_EQ(GetHost(kHolderHost).GetMetrics().held_copies, 1);
+}
+
+TEST_F(RepairConvergenceTest, ReceiverWithoutAQuorumGetsTheFlowsThatItLacksMirrored) {
+  constexpr HostId kSenderHost = 7;
+  for (const bool is_blob_deleted : {false, true}) {
+    Start({.host_count = 8});
+    flow_size = kBlobBytes;
+    stored = Create(kSenderHost,
+                    {.timeout = 60s,
+                     .flows = {{0, kReceiverHost, kSenderHost}, {1, kReceiverHost, kSenderHost}}});
+    Open(stored);
+    Send(stored, stored.flows[0], flow_size);
+    cluster->RunFor(3s);
+    MemoryFileSystem& disk = GetHost(kReceiverHost).GetFileSystem();
+    const MemoryFileSystem::Snapshot snapshot = disk.TakeSnapshot();
+    Send(stored, stored.flows[1], flow_size);
+    ExpectOnTime(stored);
+    cluster->RunFor(3s);
+    for (const HostId host : {0, 1, 2}) GetHost(host).Kill();
+    if (is_blob_deleted) {
+      ASSERT_TRUE(disk.Remove(FindBlobName(kReceiverHost)));
+    } else {
+      disk.Restore(snapshot);
+    }
+    StartHosts({kReceiverHost});
+    cluster->RunFor(12s);
+    LoseDisk(kSenderHost);
+    StartHosts({1, 2, kSenderHost});
+    cluster->RunFor(10s);
+    EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 2);
+    EXPECT_EQ(CountCopies(), 2);
+  }
 }
 
 }  // namespace

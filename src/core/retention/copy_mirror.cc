@@ -208,7 +208,13 @@ void CopyMirror::AdvancePass(HostId receiver) {
   }
   const bool is_handover = is_draining_ && lost.has_alternative;
   const size_t partner_count = is_handover ? CountHandoverPartners(receiver) : 1;
-  while (auto copy = lost.pass.TakeNextCopy()) {
+  for (size_t count = 0; auto copy = lost.pass.TakeNextCopy(); ++count) {
+    // Its receiver does not know it, so a partner would get another orphan at every outage.
+    if (!is_draining_ && copies_.IsOrphaned(copy->key, receiver) &&
+        !services_.options.membership->IsRemoved(receiver)) {
+      if (count >= kSliceSize) return lost.timer.Set(services_.now + kSliceInterval);
+      continue;
+    }
     const CopyId id = MakeCopyId(copy->key, receiver, copy->offer.attempt);
     const CopyPartners partners = ChoosePartners(id, candidates, partner_count, is_handover);
     lost.has_single_rack_copy |= std::ranges::all_of(partners, [&](HostId partner) {

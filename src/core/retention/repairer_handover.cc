@@ -73,4 +73,46 @@ void Repairer::SendHandoverAck(const Handover& handover) {
   transmitter_.Post(handover.source, frame);
 }
 
+void Repairer::HandleSurplusQuery(HostId source, const CopyHandoverFrame& frame) {
+  if (!is_started_) return;
+  const Holding* current = inventory_.FindHolding(frame.key);
+  const ManifestFlow* listed = current != nullptr && current->NeedsCopies()
+                                   ? current->manifest->FindFlow(frame.attempt.flow_id)
+                                   : nullptr;
+  // The heartbeats decide about the copies that no manifest lists.
+  if (listed == nullptr || listed->attempt != frame.attempt || listed->holder == source) {
+    CopyHandoverFrame response = frame;
+    response.is_ack = true;
+    response.has_evidence = false;
+    return transmitter_.Post(source, response, kPacedDelay);
+  }
+  if (listed->state == FlowState::kReleased) {
+    if (current->was_sealed && current->manifest->WriteParts(/*includes_last_part=*/false))
+      AcknowledgeHandover({source, frame});
+    return;
+  }
+  const Id id{frame.key, frame.attempt.flow_id};
+  if (listed->state != FlowState::kStored || HasPendingWork(id)) return;
+  // If the source's copy is the better one, the holder's becomes surplus instead.
+  const bool prefers_source =
+      listed->holder == services_.options.host ||
+      (placement_.IsInOwnRack(listed->holder) && !placement_.IsInOwnRack(source));
+  const HostId holder = prefers_source ? source : listed->holder;
+  // Release 0.7.0 would go on counting the source as the partner of its mirror.
+  if (!placement_.IsMisplaced(holder) && peers_.HasCapability(holder, Capability::kSurplusCopies))
+    OfferHandover(*FindFlow(id).first, *listed, {source, frame}, holder, 0);
+}
+
+void Repairer::SendSurplusNotice(HostId holder) {
+  const auto notice = surplus_notices_.find(holder);
+  if (notice != surplus_notices_.end() && peers_.HasCapability(holder, Capability::kSurplusCopies))
+    transmitter_.Post(holder, SurplusNoticeFrame{notice->second});
+}
+
+void Repairer::HandleSurplusAck(HostId holder, const SurplusNoticeFrame& frame) {
+  const auto notice = surplus_notices_.find(holder);
+  if (notice != surplus_notices_.end() && notice->second == frame.notice_count)
+    surplus_notices_.erase(notice);
+}
+
 }  // namespace coflow

@@ -42,6 +42,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
           [this](HostId receiver) {
             handover_.HandleHeartbeat(receiver);
             unused_copy_collector_.HandleHeartbeat(receiver);
+            surplus_collector_.HandleHeartbeat(receiver);
           }),
       legacy_reporter_(services_, transmitter_, copies_),
       legacy_collector_(services_, transmitter_, facts_, holder_monitor_, inventory_,
@@ -63,7 +64,10 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       copy_receiver_(
           ports, log_, sinks_, copies_, inventory_, scrubber_,
           [this](CoflowKey key, FlowId flow_id) { repairer_.HandleRecovery(key, flow_id); },
-          [this](HostId receiver) { returner_.RepeatSearch(receiver); }),
+          [this](HostId receiver) {
+            returner_.RepeatSearch(receiver);
+            surplus_collector_.RequestPass(receiver);
+          }),
       mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
               copy_sender_),
       returner_(services_, transmitter_, copies_, copy_sender_),
@@ -254,6 +258,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   if (facts_.GetWitnessGroup().GetWitnesses().empty())
     repairer_.CheckHolder(services_.options.host);
   mirror_.CheckPartner(peer);
+  surplus_collector_.RequestPass(peer);
   copies_.GetContinuity().HandleIncarnation(peer, has_restarted);
   if (!has_restarted) copies_.HandleFirstContact(peer);
   search_.HandleIncarnation(peer);

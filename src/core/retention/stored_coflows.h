@@ -20,6 +20,7 @@
 #include "core/retention/receiver.h"
 #include "core/retention/release_adopter.h"
 #include "core/retention/sender.h"
+#include "core/retention/surplus_copy_collector.h"
 #include "core/retention/unused_copy_collector.h"
 #include "core/status/lead_fact_responder.h"
 #include "core/status/stored_shedding.h"
@@ -57,6 +58,7 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const CopyResultFrame& frame);
   void HandleFrame(HostId peer, const CopyLossFrame& frame);
   void HandleFrame(HostId peer, const CopyHandoverFrame& frame);
+  void HandleFrame(HostId peer, const SurplusNoticeFrame& frame);
   void HandleFrame(HostId peer, const CopySearchFrame& frame) {
     frame.is_ack ? search_.HandleAck(peer, frame) : returner_.HandleSearch(peer, frame);
   }
@@ -125,8 +127,8 @@ class StoredCoflows {
   // A check of a received flow or a copy has failed for the first time.
   void HandleDamage(const CopyId& id);
   void HandleVerdict(const CopyId& id, Integrity integrity);
-  // Whether this host may lack flows of these coflows, and cannot fetch or store them.
-  [[nodiscard]] bool NeedsMirror(std::span<const CoflowKey> keys) const;
+  // Whether this host may lack flows, and cannot fetch or store them.
+  [[nodiscard]] bool NeedsMirror() const;
   // Whether this host, as a receiver, needs no copy of any flow of the coflow.
   [[nodiscard]] bool AreCopiesObsolete(CoflowKey key) const;
   // The same, or the coflow still runs and its manifest has no unreleased entry of `attempt`.
@@ -188,6 +190,8 @@ class StoredCoflows {
   CopyHandover handover_;
   UnusedCopyCollector unused_copy_collector_{services_, transmitter_,      peers_,
                                              follower_, receiver_monitor_, copies_};
+  SurplusCopyCollector surplus_collector_{services_, transmitter_, peers_, receiver_monitor_,
+                                          copies_};
   Repairer repairer_;
   Sender sender_;
   Receiver receiver_;

@@ -25,7 +25,9 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   }
   legacy_reporter_.HandleOffer(peer, key, frame);
   const CopyId id = MakeCopyId(key, frame.receiver, frame.attempt);
+  surplus_collector_.HandleOffer(id);
   if (peer == frame.receiver) copies_.ConfirmCopies(key, peer);
+  if (peer == frame.receiver && frame.is_handover) mirror_.RepeatPass(peer);
   DrainState drain_state = DrainState::kNone;
   if (receiver_.GetLimits().IsDraining()) {
     // The gauges are costly, and an offer with an alternative is refused in either state.
@@ -117,14 +119,10 @@ void StoredCoflows::HandleVerdict(const CopyId& id, Integrity integrity) {
   returner_.RepeatSearch(id.receiver);
 }
 
-bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
-  if (!inventory_.IsRecovered() && services_.now >= start_time_ + GetRepairDelay(services_) &&
-      std::ranges::any_of(keys,
-                          [&](CoflowKey key) { return inventory_.FindHolding(key) == nullptr; })) {
-    return true;
-  }
-  return inventory_.IsRecovered() &&
-         (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
+bool StoredCoflows::NeedsMirror() const {
+  // Only the manifests show which flows an old disk, an interrupted fetch or damage has left out.
+  if (!inventory_.IsRecovered()) return services_.now >= start_time_ + GetRepairDelay(services_);
+  return (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
          log_.GetStore().GetWriteError();
 }
 
@@ -149,6 +147,11 @@ bool StoredCoflows::IsCopyUnused(CoflowKey key, const Attempt& attempt) const {
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
+  if (frame.is_surplus_query) {
+    if (frame.is_ack) return surplus_collector_.HandleResponse(peer, frame);
+    if (!NeedsMirror()) repairer_.HandleSurplusQuery(peer, frame);
+    return;
+  }
   if (frame.is_ack) return handover_.HandleAck(peer, frame);
   // The response to a heartbeat makes the copy an orphan too.
   const Holding* holding = inventory_.FindHolding(frame.key);
@@ -165,6 +168,12 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
                                               has_evidence});
   };
   facts_.ConfirmCurrent(acknowledge);
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const SurplusNoticeFrame& frame) {
+  if (frame.is_ack) return repairer_.HandleSurplusAck(peer, frame);
+  surplus_collector_.RequestPass(peer);
+  transmitter_.Post(peer, SurplusNoticeFrame{frame.notice_count, /*is_ack=*/true});
 }
 
 std::vector<KeyedOutcome> StoredCoflows::ListOutcomes(const HeldCopiesFrame& frame) const {
@@ -204,11 +213,12 @@ void StoredCoflows::SendVerdicts(HostId holder, const HeldCopiesFrame& heartbeat
 
 void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   last_heartbeats_[peer] = frame;
+  repairer_.SendSurplusNotice(peer);
   AnswerHeartbeatsIfDrained();
   ObsoleteCopiesFrame response{{frame.time}};
   std::ranges::copy_if(frame.keys, std::back_inserter(response.keys),
                        [&](CoflowKey key) { return AreCopiesObsolete(key); });
-  response.needs_mirror = NeedsMirror(frame.keys);
+  response.needs_mirror = NeedsMirror();
   ObsoleteCopiesFrame first_response{
       {.time = frame.time, .needs_mirror = response.needs_mirror, .outcomes = ListOutcomes(frame)}};
   // A receiver that cannot commit must still get its copies mirrored.
