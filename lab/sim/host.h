@@ -54,6 +54,10 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   // Returns the id with which Stop cancels a gather or ends a service.
   uint64_t Submit(ClientRequest request, ReplyHandler handler);
   void Stop(uint64_t request_id);
+  // Starts the graceful stop of a service.
+  void Retire(uint64_t request_id) {
+    session_->Submit(GetLocalTime(), request_id, RetireRequest{}, nullptr);
+  }
   std::shared_ptr<const ReplyLog> Submit(ClientRequest request);
   // The uid of the job's later requests and specs.
   void SetUid(uint32_t uid) { uid_ = uid; }

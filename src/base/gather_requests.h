@@ -62,11 +62,13 @@ struct GatherRequest {
   std::vector<HostId> preferred_hosts;
   std::vector<ReplicaPreference> preferences;  // The node sets none, or one for each shard.
   std::optional<std::string> version;          // The caller's.
-  // Of the registrations that answer. The node chooses it, unless the gather is a repetition.
+  // Of the registrations that answer. The node chooses it, unless the gather is a repetition. It
+  // stays absent for a gather by host that leaves the choice to the hosts; see ChooseVersion.
   std::optional<std::string> served_version;
-  TreeVersion tree_version;       // The parent's, or that of the first run of a repeated gather.
-  bool reports_versions = false;  // The client can decode GatherProgress::versions.
-  bool reports_timings = false;   // The same for ShardResult::timing.
+  TreeVersion tree_version;         // The parent's, or that of the first run of a repeated gather.
+  bool reports_versions = false;    // The client can decode GatherProgress::versions.
+  bool reports_timings = false;     // The same for ShardResult::timing.
+  bool has_unknown_parent = false;  // The node sets it if it does not have `parent_call_id`.
 };
 
 // The access list of a service's newest registration. The node sends it to the older ones whenever
@@ -167,6 +169,7 @@ struct ShardResult {
 struct GatherVersions {
   std::string served_version;
   TreeVersion tree_version;
+  std::string alias;  // GatherSession sets it if the caller must see it; see VersionHistory.
 };
 
 // What happened to a gather since its previous GatherProgress; the core sends at most one for each
@@ -177,6 +180,8 @@ struct GatherProgress {
   std::optional<GatherUpdate> update;
   std::optional<Time> report_time;         // When the core reported it; only with a final update.
   std::optional<GatherVersions> versions;  // Of `results`, unless an earlier report had the same.
+  // For the driver: `results` depend on versions that the client cannot pass to a repetition.
+  bool forbids_repetition = false;
 };
 
 struct ServiceCall {

@@ -1,6 +1,7 @@
 // A header is the magic, the number of pairs, each key and value, and then the shard ids as runs:
 // the number of runs and, for each, its length and its stride. Each id is the previous one, or 0,
 // plus the stride of its run, modulo 2^64. So consecutive or equal ids take a few bytes in all.
+// A run of length 0 marks an inherited id.
 #include "base/request_prefix.h"
 
 #include "base/codec.h"
@@ -33,13 +34,16 @@ std::vector<ShardIdRun> ComputeRuns(std::span<const uint64_t> shard_ids) {
 }  // namespace
 
 std::vector<std::byte> EncodeRequestHeader(const Metadata& metadata,
-                                           std::span<const uint64_t> shard_ids) {
+                                           std::span<const uint64_t> shard_ids,
+                                           bool is_id_inherited) {
   std::vector<std::byte> header;
   Encoder encoder(header);
   encoder.PutRaw(std::as_bytes(std::span(kRequestHeaderMagic)));
   encoder(metadata.size());
   for (const auto& [key, value] : metadata) encoder(key, value);
-  encoder(ComputeRuns(shard_ids));
+  std::vector<ShardIdRun> runs = ComputeRuns(shard_ids);
+  if (is_id_inherited) runs.emplace_back();
+  encoder(runs);
   return header;
 }
 
@@ -59,6 +63,7 @@ Result<RequestHeader> DecodeRequestHeader(Bytes& bytes, uint32_t shard_index) {
        --count) {
     ShardIdRun run;
     decoder(run);
+    header.is_id_inherited |= run.length == 0;
     const uint64_t length = std::min<uint64_t>(run.length, remaining_count);
     header.shard_id = header.shard_id.value_or(0) + length * static_cast<uint64_t>(run.stride);
     remaining_count -= length;

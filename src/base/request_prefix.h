@@ -15,6 +15,7 @@ inline constexpr std::string_view kRequestHeaderMagic = "\xff\xc0\xf1ow\xfeh\x01
 struct RequestHeader {
   Metadata metadata;
   std::optional<uint64_t> shard_id;
+  bool is_id_inherited = false;  // `shard_id` is that of the gather's parent.
 };
 
 inline bool HasHeaderMagic(Bytes bytes) {
@@ -24,7 +25,8 @@ inline bool HasHeaderMagic(Bytes bytes) {
 
 // The last id also holds for all later shards, so a single id serves any index.
 std::vector<std::byte> EncodeRequestHeader(const Metadata& metadata,
-                                           std::span<const uint64_t> shard_ids);
+                                           std::span<const uint64_t> shard_ids,
+                                           bool is_id_inherited = false);
 // Removes the header, if there is one, from the front of `bytes`.
 Result<RequestHeader> DecodeRequestHeader(Bytes& bytes, uint32_t shard_index);
 

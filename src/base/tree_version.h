@@ -9,6 +9,10 @@
 
 namespace coflow {
 
+inline bool IsNamedVersion(std::string_view version) {
+  return !version.empty() && version != kAnyVersion;
+}
+
 // Which registrations of a service a tree uses. Those of kAnyVersion answer for both kinds.
 enum class VersionBinding : uint8_t {
   kNone,         // The tree has not called the service.
@@ -22,6 +26,12 @@ class TreeVersion {
  public:
   // With more, the tree binds all unlisted services in the way that is most common in the list.
   static constexpr size_t kMaxServiceCount = 16;
+  // The key of a service, whose lowest bit is replaced by whether it is versioned.
+  using Entry = uint32_t;
+
+  static VersionBinding GetEntryBinding(Entry entry) {
+    return (entry & 1) != 0 ? VersionBinding::kVersioned : VersionBinding::kUnversioned;
+  }
 
   TreeVersion() = default;
   explicit TreeVersion(std::string version) : version_(std::move(version)) {}
@@ -33,6 +43,13 @@ class TreeVersion {
   // with the same bits share a binding, which can fail a gather, but cannot mix versions.
   [[nodiscard]] VersionBinding GetBinding(uint64_t service) const;
   [[nodiscard]] VersionBinding GetDefaultBinding() const { return default_binding_; }
+  // The services whose binding is not the default one.
+  [[nodiscard]] std::span<const Entry> GetEntries() const {
+    return std::span(entries_).first(entry_count_);
+  }
+  [[nodiscard]] bool PrefersUnversioned() const {
+    return GetBinding(kPreferenceKey) == VersionBinding::kUnversioned;
+  }
   // As an encoded optional.
   [[nodiscard]] size_t GetMaxEncodedSize() const { return 4 + version_.size() + 5 * entry_count_; }
 
@@ -43,6 +60,9 @@ class TreeVersion {
   void ForbidChoice() {
     BindOtherServices(version_.empty() ? VersionBinding::kUnversioned : VersionBinding::kVersioned);
   }
+  // The tree uses the unversioned registrations of a service that also has versions. So each
+  // further service that has such registrations must use them too.
+  void PreferUnversioned() { TryBind(kPreferenceKey, ""); }
   // These add a use of `version` of `service`, or all uses of `other`. They return false, and
   // change nothing, if one tree must not have both.
   bool TryBind(uint64_t service, const std::string& version);
@@ -59,15 +79,9 @@ class TreeVersion {
   }
 
  private:
-  // The key of a service, whose lowest bit is replaced by whether it is versioned.
-  using Entry = uint32_t;
+  // The entry of this key stands for no service, but for PreferUnversioned.
+  static constexpr uint64_t kPreferenceKey = 0;
 
-  static VersionBinding GetEntryBinding(Entry entry) {
-    return (entry & 1) != 0 ? VersionBinding::kVersioned : VersionBinding::kUnversioned;
-  }
-  [[nodiscard]] std::span<const Entry> GetEntries() const {
-    return std::span(entries_).first(entry_count_);
-  }
   // Leaves out those that have the default binding. The rest must fit.
   void SetEntries(std::span<const Entry> entries);
   [[nodiscard]] bool IsValid() const;

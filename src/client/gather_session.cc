@@ -20,8 +20,10 @@ bool NeedsShardIdSupport(const ClientRequest& request) {
 void GatherSession::StartGather(Time now, uint64_t request_id, ClientRequest request,
                                 Time notice_time, ReplyHandler handler) {
   GatherView view(std::get<GatherRequest>(request));
-  auto gather = std::make_unique<Gather>(
-      Gather{std::move(view), std::move(request), ShareHandler(std::move(handler))});
+  VersionHistory::Phase phase = version_history_.StartPhase(now, std::get<GatherRequest>(request));
+  auto gather =
+      std::make_unique<Gather>(Gather{std::move(view), std::move(request),
+                                      ShareHandler(std::move(handler)), kNever, std::move(phase)});
   const auto position = gathers_.emplace(request_id, std::move(gather)).first;
   if (!is_connected_ && !is_node_restarting_)
     return EndGather(now, position, MissReason::kNodeLost);
@@ -158,13 +160,8 @@ void GatherSession::HandleProgress(Time now, GatherMap::iterator position,
   const uint64_t request_id = position->first;
   Gather& gather = *position->second;
   GatherView& view = gather.view;
+  CheckVersions(now, gather, progress);
   view.RecordVersion(progress);
-  if (progress.versions) {
-    // A repetition after a restart of the node must not choose again.
-    auto& request = std::get<GatherRequest>(gather.request);
-    if (request.IsById()) request.served_version = progress.versions->served_version;
-    request.tree_version = progress.versions->tree_version;
-  }
   std::erase_if(progress.results,
                 [&](const ShardResult& result) { return !view.AcceptResult(result); });
   const bool has_node_ended =
@@ -172,10 +169,26 @@ void GatherSession::HandleProgress(Time now, GatherMap::iterator position,
   progress.update =
       progress.update ? view.ApplyUpdate(now, *progress.update) : view.CheckCompletion(now);
   if (view.HasEnded()) {
+    version_history_.EndPhase(now, gather.phase,
+                              std::get<GatherRequest>(gather.request).tree_version);
     if (!has_node_ended) transport_.SendRequest(request_id, StopRequest{});
     FinishGather(position, std::move(progress));
   } else if (progress.update || !progress.results.empty() || progress.versions) {
     deliveries_.push_back({gather.handler, std::move(progress)});
+  }
+}
+
+void GatherSession::CheckVersions(Time now, Gather& gather, GatherProgress& progress) {
+  if (progress.versions) {
+    // A repetition after a restart of the node must not choose again.
+    auto& request = std::get<GatherRequest>(gather.request);
+    if (request.IsById()) request.served_version = progress.versions->served_version;
+    request.tree_version = progress.versions->tree_version;
+    version_history_.AddReport(now, gather.phase, *progress.versions);
+  }
+  if (!gather.phase.error) return;
+  for (ShardResult& shard : progress.results) {
+    if (shard.result) shard.result = tl::unexpected(*gather.phase.error);
   }
 }
 
@@ -232,6 +245,9 @@ void GatherSession::HandleServiceTimeout(ServiceMap::iterator position) {
 }
 
 void GatherSession::EndGather(Time now, GatherMap::iterator position, MissReason reason) {
+  const Gather& gather = *position->second;
+  version_history_.EndPhase(now, gather.phase,
+                            std::get<GatherRequest>(gather.request).tree_version);
   const GatherUpdate missed{.status = Status::kMissed, .miss_reason = reason};
   FinishGather(position, GatherProgress{.update = position->second->view.ApplyUpdate(now, missed)});
 }

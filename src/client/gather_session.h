@@ -14,6 +14,7 @@
 #include "base/working_set.h"
 #include "client/delivery.h"
 #include "client/gather_view.h"
+#include "client/version_history.h"
 
 namespace coflow {
 
@@ -69,6 +70,7 @@ class GatherSession {
     ClientRequest request;
     ReplyHandler handler;
     Time timeout = kNever;  // First the notice time, then the deadline.
+    VersionHistory::Phase phase;
   };
   struct Service {
     ClientRequest request;
@@ -85,6 +87,8 @@ class GatherSession {
   using ServiceMap = absl::btree_map<uint64_t, Service>;
 
   void HandleProgress(Time now, GatherMap::iterator position, GatherProgress progress);
+  // Replaces the replies of `progress` with errors if they contradict an earlier phase.
+  void CheckVersions(Time now, Gather& gather, GatherProgress& progress);
   void HandleServiceReply(Time now, ServiceMap::iterator position, NodeReply reply);
   // These two may finish the request.
   void SendGather(GatherMap::iterator position);
@@ -103,6 +107,7 @@ class GatherSession {
   bool is_connected_ = false;
   bool supports_shard_ids_ = true;
   bool is_node_restarting_ = false;  // From its announcement to the next connection.
+  VersionHistory version_history_;
   GatherMap gathers_;
   ServiceMap services_;
   absl::btree_set<std::pair<Time, uint64_t>> timers_;

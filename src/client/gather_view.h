@@ -23,7 +23,9 @@ class GatherView {
   bool AcceptResult(const ShardResult& result);
   // Call it before the results of `progress`.
   void RecordVersion(const GatherProgress& progress) {
-    if (progress.versions) version_ = progress.versions->tree_version.GetVersion();
+    if (!progress.versions) return;
+    const GatherVersions& versions = *progress.versions;
+    version_ = versions.alias.empty() ? versions.tree_version.GetVersion() : versions.alias;
   }
 
   // Each of the following returns the update that the observer must see, if there is one.

@@ -49,11 +49,11 @@ Metadata MergeMetadata(const Metadata& own, const Metadata& inherited) {
 }
 
 PayloadRef PrependHeader(const Metadata& metadata, std::span<const uint64_t> shard_ids,
-                         const Buffer& request) {
+                         bool is_id_inherited, const Buffer& request) {
   if (metadata.empty() && shard_ids.empty() && !HasHeaderMagic(request)) {
     return BufferConverter::GetPayload(request);
   }
-  const std::vector<std::byte> header = EncodeRequestHeader(metadata, shard_ids);
+  const std::vector<std::byte> header = EncodeRequestHeader(metadata, shard_ids, is_id_inherited);
   auto payload = MemoryPayload::Allocate(header.size() + request.GetBytes().size());
   CopyBytes(request, CopyBytes(header, payload->GetMutableBytes().data()));
   return payload;
@@ -72,15 +72,17 @@ Result<std::vector<PayloadRef>> EncodeRequests(const GatherOptions& options,
   const bool has_own_ids = !options.shards.empty() && !options.shard_ids.empty();
   std::span<const uint64_t> shard_ids;
   if (has_own_ids) shard_ids = options.shard_ids;
-  if (options.shard_ids.empty() && parent.shard_id) shard_ids = {&*parent.shard_id, 1};
+  const bool is_id_inherited = options.shard_ids.empty() && parent.shard_id;
+  if (is_id_inherited) shard_ids = {&*parent.shard_id, 1};
   if (options.shard_requests.empty()) {
-    return std::vector{PrependHeader(metadata, shard_ids, options.request)};
+    return std::vector{PrependHeader(metadata, shard_ids, is_id_inherited, options.request)};
   }
   std::vector<PayloadRef> requests;
   requests.reserve(options.shard_requests.size());
   for (const Buffer& request : options.shard_requests) {
-    requests.push_back(PrependHeader(
-        metadata, has_own_ids ? shard_ids.subspan(requests.size(), 1) : shard_ids, request));
+    requests.push_back(
+        PrependHeader(metadata, has_own_ids ? shard_ids.subspan(requests.size(), 1) : shard_ids,
+                      is_id_inherited, request));
   }
   return requests;
 }

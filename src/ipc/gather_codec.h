@@ -102,8 +102,9 @@ void SerializeBody(Codec& codec, GatherRequest& request) {
       codec, request.IsById() || request.version || request.tree_version.IsDecided());
   if constexpr (Codec::kIsDecoder) {
     request.parent_call_id = parent_call_id == kUnusedCallId ? 0 : parent_call_id;
-    request.reports_versions = has_addressing || parent_call_id == kUnusedCallId;
-    request.reports_timings = request.reports_versions || rank_flag == kRankWithTimings;
+    request.reports_versions =
+        has_addressing || parent_call_id == kUnusedCallId || rank_flag == kRankWithTimings;
+    request.reports_timings = request.reports_versions;
   }
   if (!has_addressing) return;
   codec(request.shard_ids, request.preferred_hosts, request.version, request.served_version,

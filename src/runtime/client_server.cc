@@ -329,7 +329,8 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   }
   const auto request = connection->requests.find(handle.request_id);
   if (request == connection->requests.end()) return;
-  const auto [kind, latest_hold_time] = request->second;
+  const RequestKind kind = request->second.kind;
+  const Time latest_hold_time = request->second.latest_hold_time;
   if (auto* data = std::get_if<FlowData>(&reply)) {
     MarkDirty(*connection);
     return StartStream(*connection, handle.request_id, std::move(*data));
@@ -345,6 +346,7 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   const bool is_last_reply = IsLastReply(kind, reply);
   if (auto* progress = std::get_if<GatherProgress>(&reply)) {
     const bool can_wait = !progress->update;
+    request->second.forbids_repetition |= progress->forbids_repetition;
     ipc::WriteProgress(connection->output.writer, handle.request_id, std::move(*progress));
     can_wait ? ScheduleResults(*connection, latest_hold_time) : MarkDirty(*connection);
   } else {
@@ -507,6 +509,11 @@ Time ClientServer::Flush() {
 void ClientServer::AnnounceRestart() {
   for (const auto& [id, connection] : connections_) {
     if (connection->has_failed) continue;
+    for (const auto& [request_id, request] : connection->requests) {
+      if (!request.forbids_repetition) continue;
+      const GatherUpdate update{.status = Status::kMissed, .miss_reason = MissReason::kNodeLost};
+      ipc::WriteProgress(connection->output.writer, request_id, {.update = update});
+    }
     ipc::WriteReply(connection->output.writer, kRestartNoticeId, Done{});
     connection->output.Flush(connection->socket->Get());
   }

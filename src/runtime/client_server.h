@@ -93,7 +93,8 @@ class ClientServer {
   enum class RequestKind : uint8_t { kSingleReply, kWatch, kLateWatch, kGather, kService };
   struct RequestState {
     RequestKind kind{};
-    Time latest_hold_time;  // A gather's results may be held back until then.
+    Time latest_hold_time;            // A gather's results may be held back until then.
+    bool forbids_repetition = false;  // See GatherProgress.
   };
   struct UserUsage {
     size_t connection_count = 0;

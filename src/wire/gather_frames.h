@@ -96,7 +96,9 @@ struct HandlerCost {
 
 // Which registrations of the service may get a call.
 enum class Addressing : uint8_t {
-  kByHost,            // Those without a version.
+  // Those without a version, unless the body's `tree_version` has one and does not bind the service
+  // to none; see ReadCallAddress.
+  kByHost,
   kByHostAndVersion,  // Those of the body's version.
   kById,              // Those of the body's version that have declared the target's shard id.
 };
@@ -234,6 +236,14 @@ struct CallTimes {
   }
 };
 
+// Which registration has answered a call of Addressing::kByHost.
+enum class RegistrationKind : uint8_t {
+  kUnversioned,                // Also for any other addressing, and from hosts of 0.7.0 or earlier.
+  kUnversionedBesideVersions,  // The host has versions of the service, and the tree has none.
+  kVersioned,                  // One of the tree's version.
+  kAny,                        // One of kAnyVersion, in a tree that has not bound the service.
+};
+
 // Sender to lead: the first datagram of a reply. It is the last frame of its datagram.
 struct ReplyFrame {
   CoflowKey key = 0;
@@ -249,24 +259,29 @@ struct ReplyFrame {
   Bytes payload;
   std::optional<TreeVersion> tree_version;  // What the gathers nested in the call have used.
   HostDelays delays;
+  RegistrationKind registration = RegistrationKind::kUnversioned;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
           handler_time_us, queue_time_us);
-    if (Codec::kIsDecoder || optional_wait_us > 0 || !delays.IsZero() || tree_version)
+    const bool has_registration =
+        Codec::kIsDecoder || registration != RegistrationKind::kUnversioned;
+    const bool has_versions = has_registration || tree_version;
+    if (has_versions || optional_wait_us > 0 || !delays.IsZero())
       SerializeTrailingFields(codec, optional_wait_us);
-    if (Codec::kIsDecoder || !delays.IsZero() || tree_version)
-      SerializeTrailingFields(codec, delays);
-    if (Codec::kIsDecoder || tree_version) SerializeTrailingFields(codec, tree_version);
+    if (has_versions || !delays.IsZero()) SerializeTrailingFields(codec, delays);
+    if (has_versions) SerializeTrailingFields(codec, tree_version);
+    if (has_registration) SerializeTrailingFields(codec, registration);
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
-                  payload.size() <= size - ungranted_size);
+                  payload.size() <= size - ungranted_size &&
+                  registration <= RegistrationKind::kAny);
   }
 };
 
 // An upper bound on the encoded size of a ReplyFrame that a whole reply follows, unless it has
-// an `optional_wait_us`, `delays` or a `tree_version`.
+// trailing fields.
 inline constexpr size_t kMaxReplyHeaderBytes = 33;
 
 enum class CallProgress : uint8_t {

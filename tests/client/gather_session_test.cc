@@ -98,7 +98,8 @@ TEST_F(GatherSessionTest, KeepsThePromisesWhateverTheNodeReports) {
     Time notice_time = kNever;
     for (const auto& [time, reply] : replies_) {
       ASSERT_FALSE(IsTerminal(last.status));
-      const auto& [results, update, report_time, versions] = std::get<GatherProgress>(reply);
+      const auto& [results, update, report_time, versions, forbids_repetition] =
+          std::get<GatherProgress>(reply);
       for (const ShardResult& shard : results) {
         ASSERT_TRUE(delivered.insert(shard.shard_index).second);
         if (shard.result) absent.erase(shard.shard_index);

@@ -50,6 +50,17 @@ TEST(RequestHeaderTest, EachShardGetsItsIdFromSharedAndSeparateRequests) {
   ExpectEachShardGetsItsId(options);
 }
 
+TEST(RequestHeaderTest, TheIdOfTheParentIsMarkedAsInherited) {
+  GatherOptions options = MakeOptionsWithIds({7, 7});
+  for (const bool is_inherited : {false, true}) {
+    if (is_inherited) options.shard_ids.clear();
+    PayloadRef payload = EncodeRequests(options, {.shard_id = 7}).value().at(0);
+    const RequestHeader header = ExtractRequestHeader(payload, 1).value();
+    EXPECT_EQ(header.shard_id, 7);
+    EXPECT_EQ(header.is_id_inherited, is_inherited);
+  }
+}
+
 TEST(RequestHeaderTest, ConsecutiveIdsTakeAFewBytes) {
   std::vector<uint64_t> shard_ids(1000);
   std::iota(shard_ids.begin(), shard_ids.end(), 5000);

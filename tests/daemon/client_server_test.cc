@@ -81,6 +81,33 @@ TEST_F(ClientServerLimitTest, RestartIsAnnouncedBeforeTheClientsHelloIsRead) {
   EXPECT_THAT(reply_ids, testing::ElementsAre(kRestartNoticeId));
 }
 
+// K1778.
+TEST_F(ClientServerLimitTest, AGatherThatMustNotBeRepeatedEndsBeforeARestart) {
+  SendRequests(1);
+  const PayloadRef payload = MemoryPayload::Copy(std::vector<std::byte>(1));
+  for (const uint64_t id : {2, 3}) {
+    ipc::WriteRequest(writer_, id,
+                      GatherRequest{.service = "search",
+                                    .timeout = std::chrono::seconds(1),
+                                    .shards = {{1}, {2}},
+                                    .requests = {payload}});
+  }
+  ASSERT_TRUE(writer_.Flush(socket_.Get()));
+  RunIteration();
+  server_.SendReply({kClientId, 2}, GatherProgress{});
+  server_.SendReply({kClientId, 3}, GatherProgress{.forbids_repetition = true});
+  server_.AnnounceRestart();
+  std::array<std::byte, 4096> scratch{};
+  std::vector<uint64_t> ended_ids;
+  EXPECT_TRUE(ipc::FrameReader().Receive(socket_.Get(), scratch, [&](ipc::Frame& frame) {
+    const auto message = ipc::DecodeReply(frame);
+    const auto* progress = message ? std::get_if<GatherProgress>(&message->reply) : nullptr;
+    if (progress != nullptr && progress->update) ended_ids.push_back(message->request_id);
+    return Result<>();
+  }));
+  EXPECT_THAT(ended_ids, testing::ElementsAre(3));
+}
+
 TEST_F(ClientServerLimitTest, RefusesClientsUntilItHasReadItsClockOffset) {
 #ifdef __has_feature
 #if __has_feature(undefined_behavior_sanitizer)

@@ -46,6 +46,34 @@ TEST_F(ShardIdTest, ACallByHostGoesToTheProcessThatHasDeclaredItsShard) {
   EXPECT_EQ(get_text(MakeRequestByHost(2, {})), "42@");
 }
 
+// K1765.
+TEST_F(ShardIdTest, ACallWithTheIdOfItsParentGoesToTheHostsOnlyShard) {
+  StartCluster({.host_count = 2});
+  Register(1, {.shard_ids = {40}});
+  GatherRequest request = MakeRequestByHost(1, {7});
+  EXPECT_THAT(GetText(RunGather(request).results.at(0)), HasSubstr("does not serve shard 7"));
+  request.requests = {MemoryPayload::Copy(
+      EncodeRequestHeader({}, std::vector<uint64_t>{7}, /*is_id_inherited=*/true))};
+  EXPECT_EQ(GetText(RunGather(request).results.at(0)), "40@");
+}
+
+// K1761.
+TEST_F(ShardIdTest, ARequeuedCallKeepsItsVersion) {
+  StartCluster({.host_count = 1});
+  Process& stopped = Register(0, {.shard_ids = {0}, .version = "v1"});
+  stopped.handler = [](const ServiceCall& /*call*/) {};
+  const Process& newer = Register(0, {.shard_ids = {0}, .version = "v2"});
+  GatherRequest request = MakeRequest({0}, "v1");
+  request.timeout = 10s;
+  Observation& seen = Launch(request);
+  cluster->RunFor(1ms);
+  ASSERT_TRUE(Update(stopped, {.version = "v2"}));
+  cluster->GetHost(0).Retire(stopped.request_id);
+  cluster->GetHost(0).Stop(stopped.request_id);
+  EXPECT_FALSE(Finish(seen).results.at(0).result);
+  EXPECT_EQ(newer.call_count, 0);
+}
+
 TEST_F(ShardIdTest, ARegistrationWithoutIdsGetsNoCallById) {
   StartCluster({.host_count = 1});
   const Process& process = Register(0, {});

@@ -205,6 +205,27 @@ TEST_F(IpcTest, RefusesAnOversizedFrameAndAnotherVersion) {
                        "version"));
 }
 
+// K1774.
+TEST_F(IpcTest, ANestedGatherByHostAsksForItsVersionsUnlessItsLibraryIsOld) {
+  for (const bool is_current : {true, false}) {
+    GatherRequest request{.service = "search",
+                          .timeout = 1s,
+                          .shards = {{1}},
+                          .requests = {MemoryPayload::Copy(MakeBytes(20, 1))},
+                          .reports_versions = is_current,
+                          .reports_timings = is_current};
+    InheritPriority({.call_id = 7}, request);
+    WriteRequest(writer_, 1, request);
+    std::optional<bool> reports_versions;
+    Transfer([&](Frame& frame) {
+      return DecodeRequest(frame, token_).map([&](const RequestMessage& message) {
+        reports_versions = std::get<GatherRequest>(message.request.value()).reports_versions;
+      });
+    });
+    EXPECT_EQ(reports_versions, is_current);
+  }
+}
+
 TEST_F(IpcTest, InlineBytesAndDescriptorsStayWithTheirFrames) {
   std::mt19937_64 random(2);
   std::vector<std::vector<std::byte>> contents;

@@ -494,7 +494,7 @@ MUTANTS = [
     Mutant(
         "accept-the-versions-of-all-siblings",
         "shards/wrong-version",
-        [("core/gather/gather.cc", "if (tree_version_->TryMerge(version))", r"\g<0> {} if (true)")],
+        [("core/gather/gather.cc", "if (*is_accepted)", r"\g<0> {} if (true)")],
     ),
     Mutant(
         "bind-no-unversioned-service",

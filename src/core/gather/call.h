@@ -118,6 +118,8 @@ struct Call {
   Service* service = nullptr;
   uint64_t service_id = 0;
   std::optional<uint64_t> shard_id;  // If the service has declared it.
+  std::string version;               // For which it was accepted; see CallAddress.
+  RegistrationKind registration = RegistrationKind::kUnversioned;
   // Shared with the gathers that are nested in the call. Null until one starts, unless the lead has
   // sent a version.
   std::shared_ptr<TreeVersion> tree_version;

@@ -27,7 +27,8 @@ ReplyFrame MakeReplyFrame(const Call& call) {
       .queue_time_us = call.queue_time_us,
       .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us),
       .tree_version = call.has_nested_gathers ? std::optional(*call.tree_version) : std::nullopt,
-      .delays = call.host_delays};
+      .delays = call.host_delays,
+      .registration = call.registration};
 }
 
 std::optional<CallTimes> GetCallTimes(const Call& call) {

@@ -11,13 +11,13 @@ enum class Match : uint8_t { kNone, kOnlyShard, kAnyShard, kDeclaredShard };
 
 Match MatchService(const Service& service, const CallAddress& address) {
   const ServeOptions& options = service.declaration.options;
-  if (options.version != address.version && !(address.is_by_host && options.version == kAnyVersion))
-    return Match::kNone;
+  if (options.version != address.version && options.version != kAnyVersion) return Match::kNone;
   if (!service.declaration.has_shard_ids)
     return address.is_by_host ? Match::kAnyShard : Match::kNone;
-  if (!address.shard_id) return options.shard_ids.empty() ? Match::kNone : Match::kOnlyShard;
-  return std::ranges::binary_search(options.shard_ids, *address.shard_id) ? Match::kDeclaredShard
-                                                                          : Match::kNone;
+  if (address.shard_id && std::ranges::binary_search(options.shard_ids, *address.shard_id))
+    return Match::kDeclaredShard;
+  const bool names_shard = address.shard_id && !address.is_id_inherited;
+  return names_shard || options.shard_ids.empty() ? Match::kNone : Match::kOnlyShard;
 }
 
 // Orders the services that match equally well: a healthy one first, and then the least loaded.
@@ -55,12 +55,31 @@ auto MakeUnservedError(const Service& service, const CallAddress& address, HostI
 
 }  // namespace
 
-CallAddress ReadCallAddress(const RequestBody& body, const CallTarget& target) {
+CallAddress ReadCallAddress(const std::list<Service>& services, const RequestBody& body,
+                            const CallTarget& target) {
   if (body.addressing == Addressing::kById) return {body.caller_uid, body.version, target.shard_id};
+  CallAddress address{.caller_uid = body.caller_uid, .version = body.version, .is_by_host = true};
   Bytes payload = body.payload;
-  const Result<RequestHeader> header = DecodeRequestHeader(payload, target.shard_index);
-  return {body.caller_uid, body.version, header ? header->shard_id : std::nullopt,
-          /*is_by_host=*/true};
+  if (const Result<RequestHeader> header = DecodeRequestHeader(payload, target.shard_index)) {
+    address.shard_id = header->shard_id;
+    address.is_id_inherited = header->is_id_inherited;
+  }
+  if (body.addressing != Addressing::kByHost) return address;
+  const bool has_versions = std::ranges::any_of(services, [](const Service& service) {
+    return IsNamedVersion(service.declaration.options.version);
+  });
+  if (!body.tree_version || body.tree_version->GetVersion().empty()) {
+    if (has_versions) address.registration = RegistrationKind::kUnversionedBesideVersions;
+    return address;
+  }
+  const VersionBinding binding = body.tree_version->GetBinding(
+      ComputeServiceKey(body.service_owner_uid, AsText(body.service)));
+  address.is_version_open = binding == VersionBinding::kNone;
+  if (address.is_version_open ? has_versions : binding == VersionBinding::kVersioned) {
+    address.version = body.tree_version->GetVersion();
+    address.registration = RegistrationKind::kVersioned;
+  }
+  return address;
 }
 
 Result<CallRoute> RouteCall(std::list<Service>& services, const CallAddress& address, HostId host) {
@@ -79,10 +98,19 @@ Result<CallRoute> RouteCall(std::list<Service>& services, const CallAddress& add
   }
   if (best == nullptr && !refusal) return tl::unexpected(refusal.error());
   if (best == nullptr) return MakeUnservedError(services.front(), address, host);
-  if (best_match == Match::kDeclaredShard) return CallRoute{best, address.shard_id};
-  if (best_match == Match::kAnyShard) return CallRoute{best};
+  CallRoute route{
+      .service = best, .version = address.version, .registration = address.registration};
+  if (best->declaration.options.version == kAnyVersion && address.is_version_open) {
+    route.version = kAnyVersion;
+    route.registration = RegistrationKind::kAny;
+  } else if (best->declaration.options.version == kAnyVersion && address.version.empty()) {
+    route.registration = RegistrationKind::kUnversioned;
+  }
+  if (best_match == Match::kDeclaredShard) route.shard_id = address.shard_id;
+  if (best_match != Match::kOnlyShard) return route;
   return FindOnlyShardId(services, address, host).map([&](uint64_t id) {
-    return CallRoute{best, id};
+    route.shard_id = id;
+    return route;
   });
 }
 

@@ -12,19 +12,30 @@ namespace coflow {
 
 struct CallAddress {
   uint32_t caller_uid = 0;
-  std::string_view version;
+  std::string_view version;  // Registrations of kAnyVersion match every one.
   std::optional<uint64_t> shard_id;
-  // A call by host may also go to a registration that has no shard ids, or that has kAnyVersion.
+  // A call by host may also go to a registration that has no shard ids.
   bool is_by_host = false;
+  // `shard_id` is that of the gather's parent, so the call may also go to the host's only shard.
+  bool is_id_inherited = false;
+  bool is_version_open = false;  // The tree has a version, and has not bound the service.
+  // What `version` is to a lead that has not named it.
+  RegistrationKind registration = RegistrationKind::kUnversioned;
 };
 
 struct CallRoute {
   Service* service = nullptr;
   std::optional<uint64_t> shard_id;  // If the service has declared it.
+  // These two hold for the call from now on, in whichever queue it waits.
+  std::string_view version;
+  RegistrationKind registration = RegistrationKind::kUnversioned;
 };
 
 // `body` must hold the whole payload, which starts with the shard ids of a gather by host.
-CallAddress ReadCallAddress(const RequestBody& body, const CallTarget& target);
+// If the lead leaves it open, the call needs its tree's version unless none of `services` has a
+// version. The result refers to `body`.
+CallAddress ReadCallAddress(const std::list<Service>& services, const RequestBody& body,
+                            const CallTarget& target);
 // Of the `services` that match `address`, returns the one with the fewest calls for each worker.
 // `services` must not be empty, and `host` is for the error.
 Result<CallRoute> RouteCall(std::list<Service>& services, const CallAddress& address, HostId host);

@@ -10,6 +10,30 @@ namespace {
 
 constexpr size_t kMaxDueCallsPerPoll = 512;
 
+// Records the version of a new call, which also holds for the gathers that are nested in it.
+void BindCallVersion(Call& call, const RequestBody& body, const CallRoute& route) {
+  call.version = route.version;
+  call.registration = route.registration;
+  const bool is_beside_versions =
+      route.registration == RegistrationKind::kUnversionedBesideVersions;
+  if (!body.tree_version && !is_beside_versions) return;
+  call.tree_version = std::make_shared<TreeVersion>(body.tree_version.value_or(TreeVersion()));
+  if (is_beside_versions) call.tree_version->PreferUnversioned();
+  if (body.addressing == Addressing::kByHost && call.version != kAnyVersion) {
+    call.tree_version->TryBind(ComputeServiceKey(body.service_owner_uid, AsText(body.service)),
+                               call.version);
+  }
+}
+
+// Whether a nested gather on another node has run without the version that a local one has chosen.
+// A handler of kAnyVersion can then run again with that version.
+bool NeedsRunWithVersion(const Call& call, const AnswerRequest& answer) {
+  return answer.remote_tree_version && answer.remote_tree_version->GetVersion().empty() &&
+         call.tree_version && !call.tree_version->GetVersion().empty() &&
+         call.service->declaration.options.version == kAnyVersion &&
+         call.service->pool.GetWorkerCount() > 0;
+}
+
 }  // namespace
 
 CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender,
@@ -257,7 +281,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, cons
   call.service = route.service;
   call.service_id = route.service->id;
   call.shard_id = route.shard_id;
-  if (body.tree_version) call.tree_version = std::make_shared<TreeVersion>(*body.tree_version);
+  BindCallVersion(call, body, route);
   call.service_hash = HashServiceName(body.service_owner_uid, AsText(body.service));
   ports_.GetShedder().RecordFlows(body.caller_uid, 1);
   call.call_id = ++last_call_id_;
@@ -342,11 +366,12 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   Call* const answered_call = service_table_.HandleAnswer(client, answer);
   if (answered_call == nullptr) return;
   Call& call = *answered_call;
-  calls_.SetPayload(call, nullptr);
   if (services_.now >= call.deadline || call.rival_time > Duration::zero()) {
     calls_.Finish(call, CallState::kCancelled);
     return SetAckTime(call, kNever);
   }
+  if (NeedsRunWithVersion(call, answer)) return RunAgain(call);
+  calls_.SetPayload(call, nullptr);
   if (!answer.is_declined) call.failed_run = FailedRun::kReturned;
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return HandleFailedAnswer(call, reply.error(), answer.is_declined);
@@ -370,6 +395,14 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   responder_.Respond(call);
   if (call.state == CallState::kAnswered) calls_.Schedule(call);
   responder_.WatchUnsentReply(call);
+}
+
+void CallServer::RunAgain(Call& call) {
+  ++services_.metrics.version_conflicts;
+  SetState(call.state, CallState::kWaiting);
+  call.call_id = ++last_call_id_;
+  call.service->queue.Insert(call);
+  call.service->RequestPoll();
 }
 
 void CallServer::HandleFailedAnswer(Call& call, const Error& error, bool is_declined) {

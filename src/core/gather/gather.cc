@@ -60,7 +60,7 @@ BatchTerms MakeBatchTerms(Ports& ports, const GatherRequest& request, uint32_t c
 
 Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle handle,
                const Query& query, GatherRequest request, std::shared_ptr<ServiceHistory> history,
-               std::shared_ptr<TreeVersion> tree_version)
+               GatherVersion version)
     : InboundGroup(resources.ports, id.GetKey(), resources.buffers, resources.proposals),
       resources_(resources),
       services_(resources.ports.GetServices()),
@@ -72,9 +72,9 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
              resources.ports.GetIngress()),
       request_(std::move(request)),
       history_(std::move(history)),
-      tree_version_(std::move(tree_version)),
+      version_(std::move(version)),
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
-              table_, query.uid, *tree_version_),
+              table_, query.uid, version_.GetTree()),
       ack_delay_(ChooseAckDelay(history_->GetHandlerTime(), request_.timeout)),
       batch_(resources.batcher.AddGather(
           *this, table_, MakeBatchTerms(resources.ports, request_, query.uid, *history_))),
@@ -84,8 +84,6 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
                history_->GetHandlerTime(), ack_delay_),
       cost_(request_, table_.GetSize()),
       timer_(services_.timers, [this] { HandleTimeout(); }) {
-  // A repetition would come to the same state by itself.
-  if (!request_.IsById() && tree_version_->GetVersion().empty()) reported_version_ = *tree_version_;
   writer_.SetCost(cost_.Get());
   writer_.SetDelays(resources.model.delays, ack_delay_);
   resources.model.retry_budget.AddRequests(table_.GetSize());
@@ -239,8 +237,7 @@ Shard* Gather::FindUnfinishedShard(uint64_t index, HostId peer) {
 
 void Gather::HandleReply(HostId peer, const ReplyFrame& frame, PayloadRef verified_reply) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
-  if (shard == nullptr || (frame.tree_version && !AcceptVersion(*shard, peer, *frame.tree_version)))
-    return;
+  if (shard == nullptr || !AcceptVersion(*shard, peer, frame)) return;
   if (!AcceptAnnouncement(*shard, peer, frame)) return;
   // The reserved port time has passed while a slow handler ran. Grants to other flows must still
   // leave room for these bytes, so they are charged again.
@@ -274,18 +271,25 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame, PayloadRef verifi
 
 bool Gather::RunsEarlierRelease(HostId host) const {
   const Peers& peers = resources_.ports.GetPeers();
-  return peers.GetBootId(host) != 0 && !peers.HasCapability(host, Capability::kDirectory);
+  return !peers.HasCapability(host, Capability::kDirectory) && peers.GetBootId(host) != 0;
 }
 
-bool Gather::AcceptVersion(Shard& shard, HostId peer, const TreeVersion& version) {
-  // The nested gathers of a host of 0.6.0 use the registrations without a version, and do not say
-  // so. Only the replies of its siblings show that it has any.
-  if (TreeVersion merged = *tree_version_;
-      merged.TryMerge(version) && merged != *tree_version_ &&
+bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
+  // A host of 0.6.0 will need the registrations without a version, so its siblings must not bind
+  // others first.
+  if (frame.tree_version && version_.WouldChangeTree(*frame.tree_version) &&
       table_.HasReplica([this](HostId host) { return RunsEarlierRelease(host); })) {
-    tree_version_->BindOtherServices(VersionBinding::kUnversioned);
+    version_.BindOtherServicesUnversioned();
   }
-  if (tree_version_->TryMerge(version)) return true;
+  const Result<bool> is_accepted = version_.AddReply(
+      request_, peer, frame, /*reports_nested_gathers=*/!RunsEarlierRelease(peer));
+  if (!is_accepted) {
+    const Error& error = is_accepted.error();
+    HandleProgress(
+        peer, {GetKey(), shard.index, CallProgress::kFailed, error.code, AsBytes(error.message)});
+    return false;
+  }
+  if (*is_accepted) return true;
   if (peer != shard.host || shard.receiver) return false;
   ++services_.metrics.version_conflicts;
   writer_.RecordVersionConflict();
@@ -695,7 +699,7 @@ bool Gather::Poll() {
   }
   if (progress_.update || (!progress_.results.empty() && services_.now >= report_time_)) {
     result_batch_size_ = std::max(result_batch_size_, progress_.results.size());
-    ReportVersions();
+    version_.FillReport(request_, progress_);
     services_.environment.SendReply(handle_, std::exchange(progress_, {}));
   }
   if (phase_ == Phase::kEnded) return false;
@@ -715,12 +719,6 @@ bool Gather::Poll() {
   }
   if (timeout != timer_.GetTime()) timer_.Set(timeout);
   return true;
-}
-
-void Gather::ReportVersions() {
-  if (!request_.reports_versions || reported_version_ == *tree_version_) return;
-  reported_version_ = *tree_version_;
-  progress_.versions = {request_.served_version.value_or(""), *tree_version_};
 }
 
 uint64_t Gather::GetShardId(const Shard& shard) const {

@@ -36,8 +36,7 @@ struct GatherResources {
 class Gather final : private InboundGroup {
  public:
   Gather(GatherResources& resources, const GatherId& id, RequestHandle handle, const Query& query,
-         GatherRequest request, std::shared_ptr<ServiceHistory> history,
-         std::shared_ptr<TreeVersion> tree_version);
+         GatherRequest request, std::shared_ptr<ServiceHistory> history, GatherVersion version);
 
   // Lets the port plan the gather, unless it has ended. Its requests leave after that plan.
   void Activate();
@@ -124,9 +123,8 @@ class Gather final : private InboundGroup {
   // Returns false if the announcement repeats, or loses to, a reply that is being received.
   bool AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame);
   [[nodiscard]] bool RunsEarlierRelease(HostId host) const;
-  // Returns false if the gathers nested in the call have used another version than their siblings.
-  // The call is then repeated with that version.
-  bool AcceptVersion(Shard& shard, HostId peer, const TreeVersion& version);
+  // Returns false if the reply contradicts the tree. The call is then repeated, or fails.
+  bool AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame);
   void AcceptData(Shard& shard, uint64_t offset, Bytes bytes);
   [[nodiscard]] Time ComputeOverdueTime(const Shard& shard) const;
   void StartOverdueTransfers();
@@ -139,8 +137,6 @@ class Gather final : private InboundGroup {
   void UpdateSendersIfDue();
   void NotifyUnfinishedSenders(Status status);
   void NotifyPausedSenders();
-  // Adds the versions to the next report, unless the caller has them.
-  void ReportVersions();
   // The id that the shard's handler sees.
   [[nodiscard]] uint64_t GetShardId(const Shard& shard) const;
   [[nodiscard]] std::optional<TimedReply> DescribeReply(const Shard* shard) const;
@@ -154,7 +150,7 @@ class Gather final : private InboundGroup {
   ShardTable table_;
   const GatherRequest request_;  // Without its shards.
   const std::shared_ptr<ServiceHistory> history_;
-  const std::shared_ptr<TreeVersion> tree_version_;  // Shared with the parent call.
+  GatherVersion version_;
   RequestWriter writer_;
   const Duration ack_delay_;
   const std::shared_ptr<RequestBatch> batch_;
@@ -180,7 +176,6 @@ class Gather final : private InboundGroup {
   Time overdue_time_ = kNever;  // No direct reply needs a transfer before it; see ReplyReceiver.
   absl::btree_set<std::pair<HostId, uint16_t>> paused_calls_;  // See RecordPauseNotice.
 
-  std::optional<TreeVersion> reported_version_;
   uint32_t dropped_count_ = 0;
   uint32_t missing_required_count_ = CountRequiredReplies(request_, table_.GetSize());
   Duration required_wait_{};

@@ -104,30 +104,37 @@ std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& 
   return std::nullopt;
 }
 
+void RecordUnsentGather(NodeServices& services, RequestHandle handle, uint32_t uid,
+                        const GatherRequest& request, const DemotionCause* shedding_cause) {
+  ++services.metrics.gathers_stopped;
+  const bool is_shed = shedding_cause != nullptr;
+  const Duration age = services.now - (request.deadline - request.timeout);
+  services.environment.RecordOutcome(
+      {.id = request.id,
+       .owner_uid = uid,
+       .service = request.service,
+       .timeout = request.timeout,
+       .weight = request.weight,
+       .status = Status::kMissed,
+       .miss_reason = is_shed ? MissReason::kRefused : MissReason::kShardFailed,
+       .finished_after = age,
+       .demoted_after = is_shed ? std::optional(age) : std::nullopt,
+       .demotion_cause = shedding_cause,
+       .flow_count = static_cast<uint32_t>(request.GetShardCount()),
+       .client_id = handle.client,
+       .callback_delay = request.callback_delay});
+}
+
 void ReportShedGather(NodeServices& services, RequestHandle handle, const Query& query,
                       const GatherRequest& request, const DemotionCause& cause) {
   ++services.metrics.gathers_shed;
   ++services.metrics.gathers_demoted;
-  ++services.metrics.gathers_stopped;
   for (const GatherUpdate& update :
        {GatherUpdate{.status = Status::kDemoted},
         GatherUpdate{.status = Status::kMissed, .miss_reason = MissReason::kRefused}}) {
     services.environment.SendReply(handle, GatherProgress{.update = update});
   }
-  const Duration age = services.now - (request.deadline - request.timeout);
-  services.environment.RecordOutcome({.id = request.id,
-                                      .owner_uid = query.uid,
-                                      .service = request.service,
-                                      .timeout = request.timeout,
-                                      .weight = request.weight,
-                                      .status = Status::kMissed,
-                                      .miss_reason = MissReason::kRefused,
-                                      .finished_after = age,
-                                      .demoted_after = age,
-                                      .demotion_cause = &cause,
-                                      .flow_count = static_cast<uint32_t>(request.shards.size()),
-                                      .client_id = handle.client,
-                                      .callback_delay = request.callback_delay});
+  RecordUnsentGather(services, handle, query.uid, request, &cause);
 }
 
 void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& request,

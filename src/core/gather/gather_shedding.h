@@ -15,6 +15,10 @@ Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey
 std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& selector,
                                          Query& query, const GatherRequest& request);
 
+// Records the outcome of a gather that has sent no request. Without `shedding_cause`, all of its
+// shards count as failed.
+void RecordUnsentGather(NodeServices& services, RequestHandle handle, uint32_t uid,
+                        const GatherRequest& request, const DemotionCause* shedding_cause);
 // Ends a gather that CheckGather has shed, without creating any state for it.
 void ReportShedGather(NodeServices& services, RequestHandle handle, const Query& query,
                       const GatherRequest& request, const DemotionCause& cause);

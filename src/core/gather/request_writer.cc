@@ -106,7 +106,8 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
 // nearly always repeat by themselves, are left out until one has not.
 bool RequestWriter::NeedsTreeVersion() const {
   const std::string& version = tree_version_.GetVersion();
-  return has_version_conflict_ || tree_version_.GetDefaultBinding() != VersionBinding::kNone ||
+  return has_version_conflict_ || tree_version_.PrefersUnversioned() ||
+         tree_version_.GetDefaultBinding() != VersionBinding::kNone ||
          (!version.empty() && (body_.addressing != Addressing::kById || version != body_.version));
 }
 

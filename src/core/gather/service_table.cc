@@ -59,10 +59,10 @@ Result<std::vector<Call*>> ServiceTable::Update(RequestHandle handle,
   if (auto published = Publish(service.id, service.owner_uid, declaration); !published)
     return tl::unexpected(std::move(published.error()));
   ReplyWhenPublished(handle, declaration);
-  std::swap(declaration, service.declaration);
+  service.declaration = std::move(declaration);
   service.health.SetKey(service.ComputeKey());
   std::vector<Call*> calls;
-  RerouteCalls(service, declaration.options.version, calls);
+  RerouteCalls(service, calls);
   return calls;
 }
 
@@ -86,12 +86,11 @@ ServiceTable::ServiceMap::iterator ServiceTable::FindNamesakes(const Service& se
   return services_by_name_.find(ServiceNameView(service.owner_uid, service.declaration.service));
 }
 
-void ServiceTable::RerouteCalls(Service& service, std::string_view version,
-                                std::vector<Call*>& unserved_calls) {
+void ServiceTable::RerouteCalls(Service& service, std::vector<Call*>& unserved_calls) {
   std::list<Service>& namesakes = FindNamesakes(service)->second;
   for (Call* call : service.queue.TakeCalls()) {
     const Result<CallRoute> route =
-        RouteCall(namesakes, {call->spec.owner_uid, version, call->shard_id, !call->shard_id},
+        RouteCall(namesakes, {call->spec.owner_uid, call->version, call->shard_id, !call->shard_id},
                   services_.options.host);
     // A call that had no declared shard may still name one in its payload.
     if (!route || route->shard_id != call->shard_id) {
@@ -132,8 +131,7 @@ std::vector<Call*> ServiceTable::Retire(ClientId client, std::optional<uint64_t>
     Service& service = *entry;
     service.pool.Retire({client, handle.second});
     directory_.RemoveRegistration(service.id);
-    if (service.pool.GetWorkerCount() == 0)
-      RerouteCalls(service, service.declaration.options.version, calls);
+    if (service.pool.GetWorkerCount() == 0) RerouteCalls(service, calls);
   }
   return calls;
 }
@@ -157,8 +155,7 @@ std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint6
       service.queue.Insert(*call);
       service.RequestPoll();
     }
-    if (service.pool.GetWorkerCount() == 0)
-      RerouteCalls(service, service.declaration.options.version, calls);
+    if (service.pool.GetWorkerCount() == 0) RerouteCalls(service, calls);
     if (!service.pool.HasRegistrations()) EraseService(service);
   }
   registrations_.erase(registrations.begin(), registrations.end());
@@ -178,10 +175,10 @@ Result<CallRoute> ServiceTable::Route(const RequestBody& body, const CallTarget&
   // The header of the payload need not be decoded if it cannot matter.
   Service& first = found->second.front();
   if (body.addressing == Addressing::kByHost && found->second.size() == 1 &&
-      !first.declaration.has_own_queue) {
+      !first.declaration.has_own_queue && !body.tree_version) {
     return AuthorizeCall(first, body.caller_uid, host).map([&] { return CallRoute{&first}; });
   }
-  return RouteCall(found->second, ReadCallAddress(body, target), host);
+  return RouteCall(found->second, ReadCallAddress(found->second, body, target), host);
 }
 
 Service* ServiceTable::Find(uint64_t service_id) {

@@ -69,9 +69,9 @@ class ServiceTable {
   RegistrationRange FindRegistrations(ClientId client, std::optional<uint64_t> request_id);
   // The services that have the owner and the name of `service`, which is one of them.
   ServiceMap::iterator FindNamesakes(const Service& service);
-  // Gives each queued call of `service` to the best service for its shard and `version`. Appends
+  // Gives each queued call of `service` to the best service for its shard and version. Appends
   // those that have none to `unserved_calls`.
-  void RerouteCalls(Service& service, std::string_view version, std::vector<Call*>& unserved_calls);
+  void RerouteCalls(Service& service, std::vector<Call*>& unserved_calls);
   void EraseService(Service& service);
   // Makes the directory show `declaration` for the service. It changes nothing if it fails.
   Result<> Publish(uint64_t service_id, uint32_t uid, const ServeRequest& declaration);

@@ -9,68 +9,56 @@ namespace {
 // A sample of the replicas keeps this many that are not preferred, for the loss of the own zone.
 constexpr size_t kFallbackReplicaCount = 2;
 
-std::span<const HostId> FindHosts(const VersionEntry* version, uint64_t shard_id) {
-  if (version == nullptr) return {};
-  const auto found = version->replicas.find(shard_id);
-  return found == version->replicas.end() ? std::span<const HostId>() : found->second;
-}
-
 bool IsPreferred(const GatherRequest& request, HostId host) {
   return std::ranges::binary_search(request.preferred_hosts, host);
 }
 
 }  // namespace
 
-Result<std::shared_ptr<TreeVersion>> ShardResolver::Resolve(
-    GatherRequest& request, std::shared_ptr<TreeVersion> tree_version) {
+Result<GatherVersion> ShardResolver::Resolve(GatherRequest& request,
+                                             std::shared_ptr<TreeVersion> tree_version) {
   if (request.version &&
       (request.version->empty() || *request.version != tree_version->GetVersion())) {
     tree_version = std::make_shared<TreeVersion>(*request.version);
     if (request.version->empty() || request.parent_call_id != 0) tree_version->ForbidChoice();
   }
   const uint32_t owner_uid = request.service_owner_uid.value_or(0);
-  // A gather by host needs the directory only to learn whether its tree's version concerns it.
-  const bool needs_directory =
-      request.IsById() || (!request.version && !tree_version->GetVersion().empty());
-  Result<std::string> version =
-      ChooseVersion(services_, selector_,
-                    needs_directory ? directory_.FindService(owner_uid, request.service) : nullptr,
-                    ComputeServiceKey(owner_uid, request.service), request, *tree_version);
-  if (!version) return tl::unexpected(std::move(version.error()));
+  // A root by host asks for the version that it names, or for none.
+  const ServiceEntry* service = request.IsById() || request.parent_call_id != 0
+                                    ? directory_.FindService(owner_uid, request.service)
+                                    : nullptr;
+  const ServiceKey key = ComputeServiceKey(owner_uid, request.service);
+  Result<VersionChoice> choice =
+      ChooseVersion(services_, selector_, service, key, request, *tree_version);
+  if (!choice) return tl::unexpected(std::move(choice.error()));
+  request.served_version = choice->version;
   if (request.IsById()) {
-    request.served_version = std::move(*version);
-    ListReplicas(FindVersion(request), request);
+    ListReplicas(service, request);
   } else {
-    if (!version->empty()) request.version = std::move(*version);
-    request.served_version = request.version;
+    request.version = choice->version == "" ? std::nullopt : choice->version;
   }
-  return tree_version;
+  return GatherVersion(request, key, *choice, std::move(tree_version));
 }
 
-const VersionEntry* ShardResolver::FindVersion(const GatherRequest& request) {
+ReplicaList ShardResolver::FindReplicas(const GatherRequest& request, size_t shard_index) {
   const ServiceEntry* service =
       directory_.FindService(request.service_owner_uid.value_or(0), request.service);
-  if (service == nullptr) return nullptr;
-  const auto found = service->versions.find(request.served_version.value_or(""));
-  return found == service->versions.end() ? nullptr : &found->second;
+  return VersionReplicas(service, request.served_version.value_or(""))
+      .FindHosts(request.shard_ids[shard_index]);
 }
 
-std::span<const HostId> ShardResolver::FindReplicas(const GatherRequest& request,
-                                                    size_t shard_index) {
-  return FindHosts(FindVersion(request), request.shard_ids[shard_index]);
-}
-
-void ShardResolver::ListReplicas(const VersionEntry* version, GatherRequest& request) {
+void ShardResolver::ListReplicas(const ServiceEntry* service, GatherRequest& request) {
+  const VersionReplicas replicas(service, request.served_version.value_or(""));
   std::ranges::sort(request.preferred_hosts);
   request.shards.reserve(request.shard_ids.size());
   for (const uint64_t id : request.shard_ids) {
-    const std::span<const HostId> hosts = FindHosts(version, id);
+    ReplicaList hosts = replicas.FindHosts(id);
     if (hosts.empty()) {
       request.shards.emplace_back(1, services_.options.host);
     } else if (hosts.size() > kMaxReplicaCount) {
       request.shards.push_back(SampleReplicas(hosts, request));
     } else {
-      request.shards.emplace_back(hosts.begin(), hosts.end());
+      request.shards.push_back(std::move(hosts));
     }
   }
   const bool has_zone = directory_.IsInOwnZone(services_.options.host);

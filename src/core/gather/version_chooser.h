@@ -1,17 +1,27 @@
-// Chooses the one version of its service that a gather by shard id uses; see docs/shards.md.
+// Chooses the version of its service that a gather asks for; see docs/shards.md.
 #pragma once
 
-#include "core/directory/shard_index.h"
-#include "core/gather/replica_selector.h"
+#include "core/gather/version_draw.h"
 
 namespace coflow {
 
-// Returns the version whose registrations answer `request`, and records it in `tree_version`. That
-// is the caller's, the one to which the tree binds the service, or else one that is drawn by weight
-// among those that cover the most shards. A gather by id fails if no host serves it. `service` is
-// null if no host serves any, and `key` is its versionless key.
-Result<std::string> ChooseVersion(NodeServices& services, ReplicaSelector& selector,
-                                  const ServiceEntry* service, ServiceKey key,
-                                  const GatherRequest& request, TreeVersion& tree_version);
+struct VersionChoice {
+  // Absent for a gather by host in a tree that has a version, if neither the tree nor the directory
+  // says whether the service has versions. Each host then decides, and its reply says how.
+  std::optional<std::string> version;
+  bool is_bound = false;        // The tree has recorded it. Otherwise the first reply does that.
+  bool skips_versions = false;  // It is "" in a tree without a version, but the service has some.
+};
+
+// The version is the caller's, the one to which `tree` binds the service, or else a drawn one. It
+// is recorded in `tree` unless the gather has no replica to ask. A gather by id fails if no host
+// serves the version that it needs. `service` is null if no host serves any, and `key` is its
+// versionless key.
+Result<VersionChoice> ChooseVersion(NodeServices& services, ReplicaSelector& selector,
+                                    const ServiceEntry* service, ServiceKey key,
+                                    const GatherRequest& request, TreeVersion& tree);
+
+// For a gather of a service that has versions. Fails if its tree cannot learn what it has used.
+Result<> CheckTracked(const GatherRequest& request);
 
 }  // namespace coflow

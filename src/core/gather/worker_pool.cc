@@ -131,7 +131,8 @@ bool WorkerPool::HasSpareWorker() const {
 
 std::string WorkerPool::GetCallVersion(const Call& call) const {
   if (version_ != kAnyVersion) return version_;
-  return call.tree_version ? call.tree_version->GetVersion() : "";
+  if (call.tree_version) return call.tree_version->GetVersion();
+  return call.version == kAnyVersion ? "" : call.version;
 }
 
 void WorkerPool::Deliver(Call& call, Duration expected_time) {

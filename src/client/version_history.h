@@ -1,0 +1,62 @@
+// Remembers which services had a version in the trees that a client has recently reported, so that
+// a later phase, which passes only the name of the version, uses each service in the same way or
+// fails. See journal/tree-version.md.
+//
+// A name stands for one set of bindings at a time. A tree that contradicts them, because a service
+// has gained or lost its versions, reports an alias of its version until they have expired.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "base/gather_requests.h"
+
+namespace coflow {
+
+class VersionHistory {
+ public:
+  // How long after a gather's end a later phase is checked against it. It exceeds the time for
+  // which the directory keeps the registrations of a dead host.
+  static constexpr Duration kRetentionTime = std::chrono::seconds(15);
+
+  // The state of one gather.
+  struct Phase {
+    bool is_root = false;  // A nested gather shares the bindings of its parent instead.
+    Time start_time;
+    std::string passed_name;     // Empty unless the caller has passed a version.
+    std::string reported_name;   // Empty unless the tree has a version.
+    std::optional<Error> error;  // The tree contradicts `passed_name`.
+  };
+
+  // Replaces an alias in `request`, and adds the bindings that the tree would not make by itself.
+  Phase StartPhase(Time now, GatherRequest& request) const;
+  // Checks and records a report of the node, and sets its `alias`.
+  void AddReport(Time now, Phase& phase, GatherVersions& versions);
+  // The retention of the bindings in `tree` counts from now.
+  void EndPhase(Time now, const Phase& phase, const TreeVersion& tree);
+
+ private:
+  struct Binding {
+    Time expiry;
+    // The service has got the version. Later phases still use it without, under another name.
+    bool is_outdated = false;
+  };
+  struct Record {
+    [[nodiscard]] const Binding* FindBinding(Time time, TreeVersion::Entry entry) const;
+    // Whether `tree` binds a service in the other way at `time`. Marks the outdated bindings.
+    bool CheckContradiction(Time time, const TreeVersion& tree);
+    [[nodiscard]] bool HasOutdatedBinding(Time now, const TreeVersion& tree) const;
+    void AddBindings(Time now, const TreeVersion& tree);
+
+    std::string version;
+    Time expiry;  // The latest of `bindings`.
+    absl::btree_map<TreeVersion::Entry, Binding> bindings;
+  };
+
+  Record& FindOrAddRecord(const std::string& name, const std::string& version);
+
+  std::map<std::string, Record> records_;  // By the reported name.
+};
+
+}  // namespace coflow

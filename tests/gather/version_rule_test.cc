@@ -1,0 +1,195 @@
+// What trees and later phases bind while services gain and lose versions, and which version is
+// drawn.
+#include "client/version_history.h"
+#include "core/gather/gather_version.h"
+#include "gather/version_fixture.h"
+
+namespace coflow {
+namespace {
+
+using testing::AnyOf;
+using testing::Each;
+using testing::ElementsAre;
+
+// K1762.
+TEST_F(VersionTest, TheEmptyVersionHoldsForEveryServiceThatHasVersions) {
+  for (const bool is_by_host : {false, true}) {
+    SetUp();
+    for (const char* service : {kTestService, kDocuments}) {
+      StartLeaf(kLeafHost, {.shard_ids = {0, 1}}, service);
+      StartLeaf(kLeafHost,
+                {.shard_ids = {0, 1}, .version = "v1", .weight = service == kDocuments ? 900U : 10},
+                service);
+    }
+    StartAggregators();
+    list_steps = [is_by_host](uint64_t partition) {
+      const GatherRequest search = MakeServiceRequest(kTestService, {partition});
+      return std::vector<Step>{{is_by_host ? AddressByHost(search) : search},
+                               {MakeServiceRequest(kDocuments, {partition})}};
+    };
+    for (int round = 0; round < 30; ++round) {
+      const QueryResult result = RunTree();
+      EXPECT_EQ(result.versions, std::vector(4, result.reported_version));
+    }
+  }
+}
+
+TEST_F(VersionTest, TheEmptyVersionOfTheAggregatorsHoldsForShardsThatHaveIt) {
+  Process& unversioned = StartLeaf(kLeafHost, {.shard_ids = {0, 1}});
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartAggregators("");
+  StartAggregators("v1");
+  for (int round = 0; round < 30; ++round) {
+    const QueryResult result = RunTree();
+    EXPECT_EQ(result.versions, std::vector(2, result.reported_version));
+  }
+  ASSERT_TRUE(Update(unversioned, {.version = "v1"}));
+  for (int round = 0; round < 30; ++round) EXPECT_THAT(RunTree().versions, ElementsAre("v1", "v1"));
+}
+
+// K1763: only one of the two hosts has the version, and no directory shows it.
+TEST_F(VersionTest, HostsThatDisagreeOnTheVersionOfAGatherByHostAreNotMixed) {
+  for (const bool is_versioned_reply_first : {true, false}) {
+    SetUp();
+    Process& versioned = StartLeaf(kLeafHost, {.version = "v1"});
+    Process& unversioned = StartLeaf(kOtherLeafHost, {});
+    (is_versioned_reply_first ? unversioned : versioned).handler_time = 5ms;
+    StartAggregators();
+    list_steps = [](uint64_t /*partition*/) {
+      GatherRequest request = AddressByHost(MakeServiceRequest(kTestService, {0, 1}));
+      request.shards.back() = {kOtherLeafHost};
+      return std::vector<Step>{{request}};
+    };
+    EXPECT_THAT(RunQuery(MakeServiceRequest("aggregate", {0}, "v1")).versions,
+                ElementsAre(is_versioned_reply_first ? "v1" : "", kError));
+  }
+}
+
+// K1764.
+TEST_F(VersionTest, ALaterPhaseFailsOnceItsServiceHasLostTheVersion) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .weight = 0});
+  Process& canary = StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartAggregators();
+  ASSERT_EQ(RunTree().reported_version, "v1");
+  ASSERT_TRUE(Update(canary, {.shard_ids = std::vector<uint64_t>()}));
+  EXPECT_THAT(RunTree("v1").versions, ElementsAre(kError, kError));
+  EXPECT_THAT(RunTree().versions, ElementsAre("", ""));
+  cluster->RunFor(VersionHistory::kRetentionTime);
+  EXPECT_THAT(RunTree("v1").versions, ElementsAre("", ""));
+}
+
+// U10.
+TEST_F(VersionTest, EachPhaseKeepsTheBindingsOfItsQueryWhileAServiceGetsItsFirstVersion) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}});
+  StartAggregators("v1");
+  ASSERT_EQ(RunTree().reported_version, "v1");
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  const QueryResult newer = RunTree();
+  EXPECT_THAT(newer.versions, ElementsAre("v1", "v1"));
+  EXPECT_THAT(newer.reported_version, testing::StartsWith("v1~"));
+  cluster->GetHost(0).Kill();
+  ASSERT_TRUE(cluster->GetHost(0).Start());
+  cluster->RunFor(1s);
+  EXPECT_THAT(RunTree("v1").versions, ElementsAre("", ""));
+  EXPECT_THAT(RunTree(newer.reported_version).versions, ElementsAre("v1", "v1"));
+  cluster->RunFor(VersionHistory::kRetentionTime);
+  EXPECT_EQ(RunTree().reported_version, "v1");
+}
+
+TEST_F(VersionTest, ACallerThatAlwaysNamesItsVersionMovesToTheFirstVersionOfAService) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}});
+  StartAggregators();
+  EXPECT_THAT(RunTree("v1").versions, ElementsAre("", ""));
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  EXPECT_THAT(RunTree("v1").versions, ElementsAre(kError, kError));
+  for (Duration time{}; time < VersionHistory::kRetentionTime; time += 1s) {
+    EXPECT_THAT(RunTree("v1").versions, AnyOf(ElementsAre("", ""), ElementsAre("v1", "v1")));
+    cluster->RunFor(1s);
+  }
+  const QueryResult result = RunTree("v1");
+  EXPECT_THAT(result.versions, ElementsAre("v1", "v1"));
+  EXPECT_EQ(result.reported_version, "v1");
+}
+
+// K1782.
+TEST_F(VersionTest, AnAggregatorRunsAgainIfItsRemoteGatherLackedTheVersionOfItsLocalOne) {
+  for (const char* service : {kTestService, kDocuments}) {
+    StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .weight = 0}, service);
+    StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"}, service);
+  }
+  StartAggregators();
+  list_steps = [](uint64_t partition) {
+    return std::vector<Step>{{MakeServiceRequest(kTestService, {partition})},
+                             {MakeServiceRequest(kDocuments, {partition}), /*is_remote=*/true}};
+  };
+  EXPECT_THAT(RunTree().versions, ElementsAre("v1", "v1", "v1", "v1"));
+}
+
+// K1783. The aggregator without a directory replies first.
+TEST_F(VersionTest, AGatherThatReachesNoRegistrationBindsNothing) {
+  StartAggregators();
+  BlockRecords({1});
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"}).handler_time = 5ms;
+  EXPECT_THAT(RunTree().versions, ElementsAre(kError, "v1"));
+}
+
+// K1766.
+TEST_F(VersionTest, RepeatedShardIdsCountOnce) {
+  StartLeaf(kLeafHost, {.shard_ids = {0}, .version = "v10"});
+  StartLeaf(kLeafHost, {.shard_ids = {1, 2}, .version = "v9"});
+  EXPECT_EQ(RunQuery(MakeRequest({0, 0, 0, 1, 2})).reported_version, "v9");
+}
+
+// K1768.
+TEST_F(VersionTest, RegistrationsOfAnyVersionAreReplicasOfEachVersion) {
+  for (const char* version : {"v1", "v2"})
+    StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = version});
+  StartAggregators();
+  Process& process = Register(kRemoteHost, {.shard_ids = {0}, .version = "v1"}, "aggregate");
+  process.handler = [&](const ServiceCall& call) { SendAnswer(process, call, "v1;"); };
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_THAT(RunTree("v1").versions, ElementsAre("v1", "v1"));
+    const QueryResult result = RunTree();
+    EXPECT_EQ(result.versions, std::vector(2, result.reported_version));
+  }
+  EXPECT_GT(process.call_count, 0);
+}
+
+TEST_F(VersionTest, AVersionWithOtherShardIdsIsNotChosen) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartLeaf(kOtherLeafHost, {.shard_ids = ListIds(10, 30), .version = "v2"});
+  StartAggregators();
+  for (int round = 0; round < 10; ++round) EXPECT_THAT(RunTree().versions, Each("v1"));
+}
+
+// K1641.
+TEST(GatherVersionTest, AReplyOfAnEarlierReleaseIsAnUnversionedUseOfAllServices) {
+  constexpr ServiceKey kOwnKey = 2;
+  constexpr ServiceKey kOtherKey = 4;
+  const GatherRequest request{.served_version = ""};
+  for (const bool is_version_first : {true, false}) {
+    const auto tree = std::make_shared<TreeVersion>();
+    GatherVersion version(request, kOwnKey, {.version = ""}, tree);
+    ASSERT_TRUE(!is_version_first || tree->TryBind(kOtherKey, "v1"));
+    EXPECT_NE(version.AddReply(request, 1, {}, /*reports_nested_gathers=*/false).has_value(),
+              is_version_first);
+    EXPECT_EQ(tree->TryBind(kOtherKey, "v1"), is_version_first);
+  }
+}
+
+// K1778.
+TEST(GatherVersionTest, AnOldLibraryMustNotRepeatAGatherThatHasRepliesOfNestedGathers) {
+  const GatherRequest request{.served_version = ""};
+  GatherVersion version(request, 2, {.version = ""}, std::make_shared<TreeVersion>());
+  for (const bool has_nested_gathers : {false, true}) {
+    ReplyFrame frame;
+    if (has_nested_gathers) frame.tree_version.emplace("v1");
+    ASSERT_EQ(version.AddReply(request, 1, frame, /*reports_nested_gathers=*/true), true);
+    GatherProgress progress{.results = std::vector<ShardResult>(1)};
+    version.FillReport(request, progress);
+    EXPECT_EQ(progress.forbids_repetition, has_nested_gathers);
+  }
+}
+
+}  // namespace
+}  // namespace coflow
