@@ -58,9 +58,12 @@ void VersionTreeJob::Publish(Process& process) {
                 [](const NodeReply& /*reply*/) {});
     return;
   }
-  const ServeOptions options{.concurrency = 1024, .shard_ids = {0, 1}, .version = process.version};
+  ServeOptions options{.concurrency = 1024, .version = process.version};
+  if (HasShardIds(process.service)) options.shard_ids = {0, 1};
   process.request_id = host.Submit(
-      ServeRequest{GetTreeServiceName(process.service), options},
+      ServeRequest{.service = GetTreeServiceName(process.service),
+                   .options = options,
+                   .has_own_queue = true},
       [this, &process](const NodeReply& reply) {
         const auto* call = std::get_if<ServiceCall>(&reply);
         if (call == nullptr) return;
@@ -73,6 +76,7 @@ void VersionTreeJob::Publish(Process& process) {
 }
 
 void VersionTreeJob::HandleClientStop(HostId host) {
+  ++client_stop_counts_[host];
   for (Process& process : processes_) {
     if (process.host == host) process.request_id = 0;
   }
@@ -90,7 +94,7 @@ GatherRequest VersionTreeJob::DrawRequest(uint8_t depth, size_t service) {
   std::vector<std::byte> payload;
   // In a tree that has no version yet, a gather by host asks for the registrations without one.
   const bool can_use_hosts = !is_settled_ || processes_[2 * service + 1].version.empty();
-  if (can_use_hosts && sampler_.DrawIndex(3) == 0) {
+  if (!HasShardIds(service) || (can_use_hosts && sampler_.DrawIndex(3) == 0)) {
     payload = EncodeRequestHeader({}, std::exchange(request.shard_ids, {}));
     const HostId first = cluster_.GetHost(processes_[2 * service].host).GetNodeId();
     const HostId second = cluster_.GetHost(processes_[2 * service + 1].host).GetNodeId();
@@ -120,10 +124,25 @@ void VersionTreeJob::StartQuery(bool must_succeed) {
       DrawRequest(1 + sampler_.DrawIndex(2), sampler_.DrawIndex(service_count_));
   request.timeout = kTreeQueryTimeout;
   if (!must_succeed && sampler_.DrawIndex(8) == 0) request.version = "a";
-  StartGather(DrawHost(), std::move(request),
-              [this, must_succeed](const std::string& text, const std::string& version) {
-                CheckQuery(text, version, must_succeed);
-              });
+  const HostId host = DrawHost();
+  // A tree that binds its unlisted services does not say which of them it has called.
+  const bool has_later_phase = !must_succeed && service_count_ <= TreeVersion::kMaxServiceCount &&
+                               sampler_.DrawIndex(2) == 0;
+  StartGather(host, request, [=, this](const std::string& text, const std::string& version) {
+    CheckQuery(text, version, must_succeed);
+    if (!has_later_phase) return;
+    GatherRequest later_request = request;
+    later_request.version = version;
+    const Duration delay(std::llround(sampler_.DrawLogUniform(1e6, 1e9)));
+    const uint64_t stop_count = client_stop_counts_[host];
+    cluster_.GetQueue().Schedule(cluster_.GetTime() + delay, [=, this] {
+      if (client_stop_counts_[host] != stop_count) return;
+      StartGather(host, later_request,
+                  [=, this](const std::string& later_text, const std::string&) {
+                    CheckQuery(text + later_text, version, /*must_succeed=*/false);
+                  });
+    });
+  });
 }
 
 void VersionTreeJob::StartGather(HostId id, GatherRequest request, TextCallback on_text) {
@@ -146,8 +165,10 @@ void VersionTreeJob::StartGather(HostId id, GatherRequest request, TextCallback 
               });
 }
 
-void VersionTreeJob::CheckQuery(const std::string& text, const std::string& version,
+void VersionTreeJob::CheckQuery(const std::string& text, const std::string& reported_version,
                                 bool must_succeed) {
+  // It can be an alias; see VersionHistory.
+  const std::string version = reported_version.substr(0, reported_version.find('~'));
   std::map<std::string, std::string> versions_by_service;
   const auto add_violation = [&](const std::string& check, const std::string& entry) {
     violations_.Add(check,
