@@ -100,6 +100,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [What `recover` does to coflows](recovered-coflows.md)
 - [Erasure needs evidence](erasure-evidence.md)
 - [Copies in two racks](copies-in-two-racks.md)
+- [One condition for reports and receipts](revocable-reports.md)
 - [A lease for reads](read-lease.md)
 - [Two synced copies](second-copies.md)
 - [A guaranteed share for repairs](repair-share.md)

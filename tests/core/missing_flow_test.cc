@@ -71,6 +71,56 @@ TEST_F(MissingFlowTest, ForgottenFlowOfACancelledCoflowIsNotMissing) {
               testing::AnyOf(ErrorCode::kNotFound, ErrorCode::kOutcomeUnknown));
 }
 
+TEST_F(MissingFlowTest, DeliveredFlowIsReadableAfterACrash) {
+  for (const Duration timeout : {300ms, 2000ms}) {
+    coflow = Create(0, {.timeout = timeout, .flows = {{1, 1, 2}, {2, 1, 2}}, .retention = 1h});
+    DeliverFlow();
+    GetHost(1).LosePower();
+    ASSERT_TRUE(GetHost(1).Start());
+    cluster->RunFor(3s);
+    EXPECT_THAT(ReadMissingFlows(1, {1, 2}), ElementsAre(2));
+  }
+}
+
+TEST_F(MissingFlowTest, DeliveredFlowIsNotMissingOnAnEmptyDisk) {
+  for (const Duration delay : {0s, 3s}) {
+    coflow = Create(0, {.timeout = 300ms, .flows = {{1, 1, 2}, {2, 1, 2}}, .retention = 1h});
+    DeliverFlow();
+    cluster->RunFor(delay);
+    Restart(1, /*wipe_disk=*/true);
+    cluster->RunFor(3s);
+    EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})),
+              ErrorCode::kOutcomeUnknown);
+    EXPECT_THAT(ReadMissingFlows(1, {2}), ElementsAre(2));
+  }
+}
+
+TEST_F(MissingFlowTest, RebootDoesNotShortenTheRecordOfARelease) {
+  coflow = Create(0, {.timeout = 1h, .flows = coflow.flows});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 100);
+  cluster->RunFor(1s);
+  ASSERT_EQ(GetError(GetHost(0).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  ASSERT_THAT(ReadVerified(coflow, 1, 100), ElementsAre(1));
+  ASSERT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  GetHost(1).LosePower();
+  ASSERT_TRUE(GetHost(1).Start());
+  cluster->RunFor(2 * NodeOptions().retry_period);
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})), ErrorCode::kNotFound);
+}
+
+// The lead's record of the miss outlasts its holding.
+TEST_F(MissingFlowTest, LeadDoesNotNameItsOwnReleasedFlow) {
+  DropFrames<CopyOfferFrame>(INT_MAX);
+  coflow = Launch(0, {.timeout = 500ms, .flows = {{1, 0, 0}}}, 100);
+  ASSERT_THAT(ReadVerified(coflow, 0, 100), ElementsAre(1));
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  while (cluster->GetTime() < coflow.deadline + NodeOptions().retry_period + 10s) {
+    ASSERT_NE(GetError(GetHost(0).Submit(ReadRequest{coflow.spec, {1}})), std::nullopt);
+    cluster->RunFor(500ms);
+  }
+}
+
 TEST_F(MissingFlowTest, RestartDoesNotMakeADeliveredRecomputableFlowMissing) {
   coflow.spec.recomputable = true;
   DeliverFlow();

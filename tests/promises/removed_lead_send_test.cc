@@ -9,8 +9,8 @@ TEST_F(RemovedLeadSendTest, SendEndsOnceItsReceiverIsRemovedAndItsLeadHasNoRecor
   for (const bool restarts_first : {true, false}) {
     Start({.host_count = 7});
     GetHost(2).Kill();
-    const Coflow coflow =
-        Launch(0, {.timeout = 500ms, .finish_late = true, .flows = {{0, 2, 1}}}, 1000);
+    const Coflow coflow = Launch(
+        0, {.timeout = 1h, .finish_late = true, .flows = {{0, 2, 1}}, .recomputable = true}, 1000);
     for (const bool is_first_step : {true, false}) {
       cluster->RunFor(10s);
       EXPECT_EQ(GetHost(1).GetMetrics().sending_coflows, 1U);

@@ -305,9 +305,12 @@ void WitnessGroup::HandleTick() {
       is_idle ? link.StopRetries() : link.ResumeRetries();
     } else if (needs_heartbeat) {
       link.HasSession() ? link.stream.AppendChange({}) : link.RequestState();
-      // A reload of the witness's cluster file can clear may_erase_facts.
-      if (link.HasSession() && link.may_erase_facts && !table_.GetFacts().empty())
+      // A reload of the witness's cluster file can clear may_erase_facts, and the notice of the end
+      // of its drain is sent only once.
+      if (link.HasSession() &&
+          (link.is_draining || (link.may_erase_facts && !table_.GetFacts().empty()))) {
         link.RequestState();
+      }
     }
   }
   if (is_active) {

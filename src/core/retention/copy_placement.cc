@@ -4,6 +4,28 @@
 
 namespace coflow {
 
+bool CopyPlacement::IsRuleActive() const {
+  const bool was_waived = std::exchange(is_waived_, !HasOtherRack());
+  if (was_waived && !is_waived_) ++version_;
+  return !is_waived_;
+}
+
+uint64_t CopyPlacement::GetVersion() const {
+  if (is_waived_) std::ignore = IsRuleActive();
+  return version_;
+}
+
+bool CopyPlacement::IsWaivedForSilence() const {
+  return is_waived_ && std::ranges::any_of(witnesses_.GetLinks(), [&](const WitnessLink& link) {
+           return IsOtherRackVoter(link);
+         });
+}
+
+bool CopyPlacement::IsOtherRackVoter(const WitnessLink& link) const {
+  return services_.options.membership->Contains(link.host) && !IsInOwnRack(link.host) &&
+         !link.is_draining && (link.has_voted || IsVoter(witnesses_.GetWitnessSet(), link.host));
+}
+
 bool CopyPlacement::HasOtherRack() const {
   const Membership& membership = *services_.options.membership;
   // Until the voters are known, every listed host may be one.
@@ -13,9 +35,7 @@ bool CopyPlacement::HasOtherRack() const {
            order.GetEndOffset();
   }
   return std::ranges::any_of(witnesses_.GetLinks(), [&](const WitnessLink& link) {
-    return membership.Contains(link.host) && !IsInOwnRack(link.host) && !link.is_draining &&
-           link.silent_tick_count < WitnessTicks::kLoss &&
-           (link.has_voted || IsVoter(witnesses_.GetWitnessSet(), link.host));
+    return IsOtherRackVoter(link) && link.silent_tick_count < WitnessTicks::kLoss;
   });
 }
 

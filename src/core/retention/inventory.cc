@@ -212,6 +212,24 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   WriteFact(holding);
 }
 
+void Inventory::ResumeHolding(Holding& holding) {
+  holding.outcome = {};
+  holding.expiry_timer.Stop();
+  if (holding.state == HoldingState::kExpiring) {
+    SetState(holding.state, HoldingState::kOpen);
+    ++holding.open_count;
+    holding.is_ending_committed = false;
+    holding.missing_flows.reset();
+    holding.unreleased_missing_flows.reset();
+    holding.manifest->StartMonitoring();
+    holding.manifest->RemoveAbsentFlows();
+    SetCharge(holding, holding.manifest->GetTotalSize());
+  }
+  holding.reported_state = HoldingState::kRestored;
+  WriteFact(holding);
+  NoteChange(holding.key);
+}
+
 void Inventory::DiscardManifest(Holding& holding) {
   holding.manifest->StopMonitoring();
   if (holding.is_orphaned) holding.orphaned_flows = std::move(holding.manifest);
@@ -279,6 +297,8 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
     return;
   }
   if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
+  holding.outcome.is_lead_lost |=
+      !holding.outcome.IsFinal(spec) && services_.options.membership->IsRemoved(spec.lead);
   holding.is_moved |= outcome.IsMoved(services_.options.host);
   const bool can_share_receipts = services_.now < GetLatestSharedReleaseTime(holding);
   holding.release_time = services_.now;
@@ -356,6 +376,8 @@ void Inventory::DeferRetention(Holding& holding, Time start_time) {
 void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetState(holding.state, state);
   holding.removed_flows = std::vector<ManifestFlow>();
+  // The log can have a list from before the holding was resumed.
+  if (holding.was_sealed) holding.missing_flows.reset();
   if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
   SetFlowCharge(holding, state == HoldingState::kReleased ? 0 : holding.CountListedFlows());
   if (state == HoldingState::kReleased) {
@@ -374,9 +396,12 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
 void Inventory::WriteFact(const Holding& holding) {
   if (holding.spec.recomputable) return;
   std::vector<ClockTime> end_time{{services_.options.clock_id, holding.end_time}};
+  // The next incarnation reads the removal of the lead from its own cluster file.
+  Outcome outcome = holding.outcome;
+  if (holding.state == HoldingState::kSealed && !outcome.is_lead_lost) outcome.is_unknown = false;
   facts_.WriteFact(
       {holding.key, FactKind::kReceiver, 0},
-      ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
+      ReceiverFact{holding.spec, outcome, holding.digest, holding.was_sealed,
                    holding.state == HoldingState::kReleased, std::move(end_time), holding.is_moved,
                    holding.assigned_flow_count, holding.quarantine, holding.has_expired_unsealed});
 }
@@ -384,16 +409,24 @@ void Inventory::WriteFact(const Holding& holding) {
 void Inventory::ScheduleExpiry(Holding& holding) {
   if (holding.FindOrphanedFlows() != nullptr) return;  // See OrphanTable.
   const NodeOptions& options = services_.options;
-  Duration retention = holding.spec.retention;
+  const CoflowSpec& spec = holding.spec;
+  // For so long after `holding.deadline`, the coflow can run on the lead's clock.
+  const Duration overrun =
+      Scale(spec.timeout, 2 * kClockRateTolerance) +
+      (spec.finish_late ? Scale(options.copy_retention, 1 + 2 * kClockRateTolerance) : 0s);
+  Time start_time = std::max(holding.end_time, holding.min_retention_start);
+  // A removed lead can be listed again, and succeed with this manifest.
+  if (holding.state == HoldingState::kSealed && !holding.outcome.is_lead_lost)
+    start_time = std::max(start_time, holding.deadline + overrun);
+  Duration retention = spec.retention;
   if (holding.state == HoldingState::kReleased) {
     retention = options.retry_period;
     if (holding.manifest->GetFlows().size() > kSliceSize && holding.outcome.IsFinal(holding.spec))
       holding.trim_timer.SetIfEarlier(RoundUpToSecond(services_.now + options.retry_period));
-    // While the coflow can run on the lead's clock, its list would open a new holding.
-    if (const CoflowSpec& spec = holding.spec;
-        !holding.outcome.IsFinal(spec) && !holding.outcome.is_lead_lost && !holding.is_moved) {
-      retention += Scale(spec.timeout, 2 * kClockRateTolerance);
-      if (spec.finish_late) retention += Scale(options.copy_retention, 1 + 2 * kClockRateTolerance);
+    // While the coflow can run, its list would open a new holding.
+    if (!holding.outcome.IsFinal(spec) && !holding.is_moved &&
+        (!holding.outcome.is_lead_lost || options.membership->IsRemoved(spec.lead))) {
+      retention += overrun;
     }
   } else if (holding.state == HoldingState::kExpiring && holding.CountListedFlows() == 0 &&
              !holding.outcome.IsFailure(holding.spec)) {
@@ -404,8 +437,7 @@ void Inventory::ScheduleExpiry(Holding& holding) {
         std::max(options.missed_retention, std::min(holding.spec.timeout, options.copy_retention));
   }
   if (retention > 0s && (holding.state != HoldingState::kSealed || holding.outcome.is_unknown)) {
-    holding.expiry_timer.Set(
-        RoundUpToSecond(std::max(holding.end_time, holding.min_retention_start) + retention));
+    holding.expiry_timer.Set(RoundUpToSecond(start_time + retention));
     if (holding.state == HoldingState::kRetained && !holding.spec.recomputable)
       retention_clock_.RecordUntil(holding.expiry_timer.GetTime());
   }
@@ -422,7 +454,7 @@ void Inventory::HandleExpiry(Holding& holding) {
     return holding.expiry_timer.Set(RoundUpToSecond(services_.now + 1s));
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
-  if (holding.spec.finish_late) NoteChange(holding.key);
+  if (holding.spec.finish_late || holding.outcome.is_lead_lost) NoteChange(holding.key);
   holdings_.erase(CoflowKey{holding.key});
 }
 

@@ -28,7 +28,7 @@ enum class HoldingState : uint8_t {
 constexpr bool IsValidTransition(HoldingState from, HoldingState to) {
   using enum HoldingState;
   if (to == kRetained) return from == kSealed || from == kRestored;
-  return to > from || (from == kSealed && to == kOpen);
+  return to > from || ((from == kSealed || from == kExpiring) && to == kOpen);
 }
 
 class Inventory;
@@ -39,6 +39,13 @@ struct Holding {
   // Whether it takes no more flows, and can answer senders and readers.
   [[nodiscard]] bool HasOutcome() const {
     return state > HoldingState::kSealed || outcome.is_unknown;
+  }
+  // Whether this host has closed it only because the lead was silent or declared removed, so that
+  // the coflow may still be running.
+  [[nodiscard]] bool IsClosedWithoutLead() const {
+    return outcome.is_unknown && !outcome.is_lead_lost && !outcome.IsFinal(spec) && !is_moved &&
+           !is_orphaned &&
+           (state == HoldingState::kSealed || (state == HoldingState::kExpiring && !was_sealed));
   }
   // Whether another daemon can have replaced this one and completed the coflow, while this one was
   // paused. Only a FactLog::ConfirmCurrent then lets the holders free their copies.
@@ -106,6 +113,7 @@ struct Holding {
   uint32_t open_count = 0;                                // Each opening can reorder the manifest.
   // The loss of this disk would undo the release, and the flows would then need their copies.
   bool is_release_pending = false;
+  bool is_ending_committed = false;  // In this incarnation; see Readers::CommitManifest.
   Time release_time;
   Quarantine quarantine = Quarantine::kNone;
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
@@ -180,6 +188,8 @@ class Inventory {
   bool SealHolding(Holding& holding);
   // `outcome` is final, or the lead does not know it.
   void RecordOutcome(Holding& holding, const Outcome& outcome);
+  // Undoes the record of an unknown outcome; see Holding::IsClosedWithoutLead.
+  void ResumeHolding(Holding& holding);
   // After a move, the lead has listed `flow_count` flows for this host. A lead that loses its facts
   // may list fewer, and this record then keeps the holding from counting as complete.
   void RecordAssignment(Holding& holding, uint32_t flow_count);

@@ -209,6 +209,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     holding->end_time = inventory_.retention_clock_.ConvertTime(fact->end_time.front());
   // An upper bound, so that the record of a release outlasts the deadline.
   holding->deadline = std::max(holding->deadline, holding->end_time + fact->spec.timeout);
+  if (has_rebooted && fact->is_released && !fact->outcome.IsSuccess())
+    holding->end_time = holding->deadline;
   if (has_manifest && !holding->is_orphaned)
     inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
   HoldingState state = HoldingState::kExpiring;

@@ -169,7 +169,34 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
       return std::nullopt;
     }
   }
+  if (holding != nullptr && !CommitManifest(operation, *holding)) {
+    if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
+      return std::nullopt;
+    return facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
+                                         "the manifest of coflow {} is not durable yet",
+                                         view.spec.id)
+                                   .value());
+  }
   return AdvanceRead(operation);
+}
+
+// A host without a record takes the flows of a recent miss for missing, so the record precedes
+// their delivery. A success has committed its manifests, and so has an earlier incarnation.
+bool Readers::CommitManifest(Operation& operation, const Holding& holding) {
+  if (holding.state != HoldingState::kExpiring || holding.spec.recomputable ||
+      holding.is_ending_committed || holding.open_count == 0 ||
+      holding.manifest->CountFlows(FlowState::kStored) == 0 ||
+      (!holding.outcome.IsFinal(holding.spec) && operation.kind == Kind::kRead)) {
+    return true;
+  }
+  if (std::exchange(operation.is_committing, true)) return false;
+  facts_.WaitUntilCommitted(0s, [this, key = holding.key, open_count = holding.open_count] {
+    Holding* committed = inventory_.FindHolding(key);
+    if (committed != nullptr && committed->open_count == open_count)
+      committed->is_ending_committed = true;
+    NoteChange(key);
+  });
+  return false;
 }
 
 // A daemon that has replaced this one unnoticed can have received the flows, or released them. The
@@ -387,20 +414,17 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
 }
 
 // This host forgets a release retry_period after the deadline, and `coflow recover` can lose any
-// record. A flow without one can thus have been delivered, unless the lead's late_flows names it.
+// record. A flow without one can thus have been delivered, unless the miss is recent.
 NodeReply Readers::ReadUnrecordedFlows(Operation& operation) const {
   const CoflowView& view = *operation.view;
-  // For a recent miss, that list has every flow of a receiver without a record.
   const std::optional<Time> deadline = view.GetSafeDeadline();
+  const Duration period =
+      services_.options.retry_period / (IsCurrentLead(services_, view.spec) ? 1 : 2);
   const bool is_recent_miss =
-      view.GetOutcome().IsFailure(view.spec) && deadline &&
-      services_.now < *deadline + services_.options.retry_period / 2 &&
+      view.GetOutcome().IsFailure(view.spec) && deadline && services_.now < *deadline + period &&
       !inventory_.GetRecoveryMarker().MayHaveLostRecord(view.spec, *deadline);
-  const std::vector<FlowId> late_ids = lead_.ListOwnLateFlows(view.key);
-  for (const FlowId id : operation.flow_ids) {
-    if (!is_recent_miss && !std::ranges::binary_search(late_ids, id))
-      return MakeUnrecordedFlowError(view.spec, id);
-  }
+  if (!is_recent_miss && !operation.flow_ids.empty())
+    return MakeUnrecordedFlowError(view.spec, operation.flow_ids.front());
   return FlowData{.status = operation.data.status, .missing_flows = std::move(operation.flow_ids)};
 }
 
@@ -429,8 +453,11 @@ Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) 
   }
   if (!host) {
     return MakeError(ErrorCode::kDataLoss,
-                     "this host lost flow {} of coflow {}, and no other host has a copy",
-                     flow.attempt.flow_id, holding.spec.id)
+                     "this host lost flow {} of coflow {}, and no other host has a copy{}",
+                     flow.attempt.flow_id, holding.spec.id,
+                     services_.options.membership->removed_hosts.empty()
+                         ? ""
+                         : ", unless a host in removed_host_ids still has its disk")
         .value();
   }
   if (search_.HasOtherClusterFile(*host)) {
@@ -458,6 +485,7 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
       std::exchange(operation.collection_version, version) != version) {
     operation.next_index = 0;
     operation.data = {operation.data.status};
+    operation.lost_flow_id.reset();
   }
   const bool reads_all = operation.flow_ids.empty();
   const size_t count = reads_all ? manifest.GetFlows().size() : operation.flow_ids.size();
@@ -500,12 +528,20 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
         return std::nullopt;
     }
     if (flow != nullptr && (is_success || is_outdated)) return ExplainAbsence(holding, *flow);
+    if (flow != nullptr) operation.lost_flow_id = id;
     if (is_outdated) return MakeUnrecordedFlowError(holding.spec, id);
     data.missing_flows.push_back(id);
   }
   if (end < count) {
     operation.timer.Set(services_.now + kSliceInterval);
     return std::nullopt;
+  }
+  if (operation.lost_flow_id) {
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "flow {} of coflow {} has arrived and may have been delivered, but this host "
+                     "has lost its bytes; pass flow_ids to read the others",
+                     *operation.lost_flow_id, holding.spec.id)
+        .value();
   }
   if (reads_all && holding.missing_flows && !is_outdated) {
     data.missing_flows.insert(data.missing_flows.end(), holding.missing_flows->begin(),

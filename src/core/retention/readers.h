@@ -49,6 +49,7 @@ class Readers {
     std::vector<FlowId> flow_ids;  // Empty for all flows.
     size_t next_index = 0;         // In those, or in the manifest.
     FlowData data;
+    std::optional<FlowId> lost_flow_id;    // Of the manifest. A success can still change the error.
     CollectionVersion collection_version;  // For which a read's `next_index` and `data` are valid.
     Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
@@ -75,6 +76,8 @@ class Readers {
   [[nodiscard]] NodeReply ReadUnrecordedFlows(Operation& operation) const;
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;
+  // Returns true once the fact that lets a later incarnation know of these flows is committed.
+  bool CommitManifest(Operation& operation, const Holding& holding);
   // Returns nothing until the ReadBarrier has a result for `time`, which only the first call uses.
   std::optional<Result<>> ConfirmTable(RequestHandle handle, Operation& operation, Time time);
   // The `time` that a read needs, unless another daemon cannot have made its reply wrong.

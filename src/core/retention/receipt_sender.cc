@@ -31,6 +31,36 @@ void ReceiptSender::AddAcknowledgement(CoflowKey key, HostId sender, Time time) 
   pass.acknowledgement_time = time;
 }
 
+void ReceiptSender::AnswerOffer(HostId peer, const Holding& holding, const Attempt& attempt,
+                                bool is_copied) {
+  const ReceiptFrame receipt = inventory_.MakeReceipt(holding, attempt);
+  const ManifestFlow* flow = holding.manifest->FindFlow(attempt.flow_id);
+  PostReceipt(peer, holding, flow, receipt, is_copied, kPacedDelay);
+  // The source of this Send may be the last one.
+  if (receipt.result == AttemptResult::kAccepted && holding.NeedsCopies() && flow != nullptr &&
+      flow->state == FlowState::kLost && (is_copied || !search_.FindPendingHost()) &&
+      !log_.GetStore().GetWriteError()) {
+    transmitter_.Post(peer, CopyRequestFrame{holding.spec, attempt});
+  }
+}
+
+void ReceiptSender::PostReceipt(HostId peer, const Holding& holding, const ManifestFlow* flow,
+                                ReceiptFrame receipt, bool is_copied, Duration delay) {
+  if (receipt.result != AttemptResult::kAccepted || !holding.NeedsCopies() || flow == nullptr ||
+      flow->state == FlowState::kReleased) {
+    return transmitter_.Post(peer, receipt, delay);
+  }
+  if (flow->state != FlowState::kStored ||
+      (!is_copied && repairer_.IsRepairPending(holding, *flow))) {
+    // The sender polls.
+    receipt.result = AttemptResult::kStored;
+    receipt.log_sequence = 0;
+  } else if (holding.recovery_time != Time()) {
+    return log_.WaitUntilDurable(0s, [=, this] { transmitter_.Post(peer, receipt, delay); });
+  }
+  transmitter_.Post(peer, receipt, delay);
+}
+
 // How long a Receipt may wait for a datagram to share.
 Duration ReceiptSender::GetPostDelay(const Holding& holding) const {
   constexpr Duration kSuccessDelayPerFlow = 1ms;
@@ -63,8 +93,8 @@ void ReceiptSender::SendSlice(CoflowKey key) {
       ReceiptFrame receipt = inventory_.MakeListedReceipt(*holding, flow.attempt);
       if (IsCurrentLead(services_, holding->spec))
         receipt.time_left = holding->deadline - services_.now;
-      transmitter_.Post(
-          flow.holder, receipt,
+      PostReceipt(
+          flow.holder, *holding, &flow, receipt, /*is_copied=*/false,
           pass.unacknowledged_senders.contains(flow.holder) ? acknowledgement_delay : delay);
     }
     if (pass.next_index < flows.size()) {

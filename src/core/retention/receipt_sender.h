@@ -5,15 +5,25 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "core/retention/inventory.h"
+#include "core/retention/repairer.h"
 
 namespace coflow {
 
 class ReceiptSender {
  public:
   ReceiptSender(NodeServices& services, Transmitter& transmitter, const Timing& timing,
-                Inventory& inventory)
-      : services_(services), transmitter_(transmitter), timing_(timing), inventory_(inventory) {}
+                LogWriter& log, Inventory& inventory, const Repairer& repairer,
+                const CopySearch& search)
+      : services_(services),
+        transmitter_(transmitter),
+        timing_(timing),
+        log_(log),
+        inventory_(inventory),
+        repairer_(repairer),
+        search_(search) {}
+
+  // For a holding that has an outcome. `is_copied`: `peer` has a synced copy of `attempt`.
+  void AnswerOffer(HostId peer, const Holding& holding, const Attempt& attempt, bool is_copied);
 
   // Call after any change of the holding.
   void HandleChange(Holding& holding);
@@ -31,13 +41,19 @@ class ReceiptSender {
     Timer timer;
   };
 
+  // Posts `receipt`, but accepts `flow` only while it is on this host's disk and has a second copy.
+  void PostReceipt(HostId peer, const Holding& holding, const ManifestFlow* flow,
+                   ReceiptFrame receipt, bool is_copied, Duration delay);
   [[nodiscard]] Duration GetPostDelay(const Holding& holding) const;
   void SendSlice(CoflowKey key);
 
   NodeServices& services_;
   Transmitter& transmitter_;
   const Timing& timing_;
+  LogWriter& log_;
   Inventory& inventory_;
+  const Repairer& repairer_;
+  const CopySearch& search_;
   std::map<CoflowKey, Pass> passes_;
 };
 

@@ -236,22 +236,53 @@ void ReceivedCoflow::HandleChange() {
   }
   if (HasReplaceableFlows() && lost_flow_request_time_ == kNever)
     SetTimeout(lost_flow_request_time_, services_.now);
+  UpdateReport();
+  UpdateDemand();
+}
+
+void ReceivedCoflow::CheckPlacement() {
+  if (state_ >= ReceiveState::kClosing || !holding_ || !holding_->NeedsCopies()) return;
+  if (const uint64_t version = layers_.placement.GetVersion();
+      std::exchange(placement_version_, version) != version) {
+    placement_cursor_ = 0;
+  }
+  if (!placement_cursor_) return;
+  size_t& index = *placement_cursor_;
+  for (size_t work = 0; index < flows_.size(); ++index, ++work) {
+    if (work >= 4 * kSliceSize) return timer_.SetIfEarlier(services_.now + kSliceInterval);
+    const ManifestFlow* stored = holding_->manifest->FindFlow(flows_[index].id);
+    if (stored == nullptr || stored->state != FlowState::kStored ||
+        !layers_.placement.IsMisplaced(stored->holder)) {
+      continue;
+    }
+    work += 16;
+    layers_.repairer.RequireCopy(*holding_, *stored, 0s, ChooseOtherSender(flows_[index].id));
+  }
+  placement_cursor_.reset();
+}
+
+bool ReceivedCoflow::HasSecondCopies() const {
+  return !holding_->NeedsCopies() ||
+         (!placement_cursor_ && placement_version_ == layers_.placement.GetVersion() &&
+          !layers_.repairer.HasUncopiedFlows(GetKey()));
+}
+
+void ReceivedCoflow::UpdateReport() {
+  CheckPlacement();
   SealIfComplete();
-  if (state_ == ReceiveState::kSynced && holding_->manifest->CountAbsentFlows() > 0) {
+  if (state_ == ReceiveState::kSynced && !CanReport()) {
     SetState(state_, ReceiveState::kRepairing);
     view_->host_state.synced_flow_count = 0;
     ++view_->host_state.revocation_count;
     view_->QueryLead();
   }
   if (state_ == ReceiveState::kRepairing) AdvanceSync();
-  UpdateDemand();
 }
 
 void ReceivedCoflow::SealIfComplete() {
   if (state_ != ReceiveState::kReceiving || !IsStoring() ||
       holding_->manifest->GetFlows().size() != listed_count_ ||
-      listed_count_ < holding_->assigned_flow_count ||
-      layers_.repairer.HasUncopiedFlows(GetKey())) {
+      listed_count_ < holding_->assigned_flow_count || !HasSecondCopies()) {
     return;
   }
   if (!layers_.inventory.SealHolding(*holding_))
@@ -276,12 +307,12 @@ void ReceivedCoflow::AdvanceSync() {
     std::function<void()> on_synced = MakeSyncCallback(ReceiveState::kChecking);
     if (spec.recomputable) return on_synced();
     // A lead on this host commits its decision after the manifest, and so commits both at once.
-    if (spec.lead == services_.options.host)
+    if (spec.lead == services_.options.host && !layers_.placement.IsWaivedForSilence())
       return layers_.log.WaitUntilDurable(0s, std::move(on_synced));
     layers_.facts.WaitUntilCommitted(0s, std::move(on_synced));
   } else if (state_ == ReceiveState::kChecking) {
     layers_.scrubber.CheckBlobs(GetKey(), MakeSyncCallback(ReceiveState::kRepairing));
-  } else if (holding_->manifest->CountAbsentFlows() == 0) {
+  } else if (CanReport()) {
     SetState(state_, ReceiveState::kSynced);
     view_->host_state.synced_flow_count = listed_count_;
     if (CanResume(spec)) view_->host_state.manifest_sum = holding_->digest.sum;
@@ -303,7 +334,7 @@ void ReceivedCoflow::HandleTimeout() {
   if (take_if_due(offer_request_time_)) RequestOverdueOffers();
   if (take_if_due(lost_flow_request_time_)) RequestLostFlows();
   TakeWaitingOffers();
-  SealIfComplete();
+  UpdateReport();
   timer_.SetIfEarlier(
       std::min({relay_time_, ack_time_, offer_request_time_, lost_flow_request_time_, expiry_}));
 }

@@ -45,7 +45,7 @@ enum class ReceiveState : uint8_t {
   kReceiving,
   kSyncing,    // The manifest is sealed. The flows are being synced, and the manifest committed.
   kChecking,   // The blobs are checked, because one could have been deleted since it was written.
-  kRepairing,  // Missing flows are fetched from their holders.
+  kRepairing,  // Missing flows are fetched from their holders, and second copies are rebuilt.
   kSynced,     // The lead has been told.
   kClosing,    // The outcome is known, and the senders are being told.
   kClosed,
@@ -91,6 +91,7 @@ class ReceivedCoflow final : public InboundGroup {
   void HandleProposal(Proposal proposal);
   // Call after any change of the view or the holding.
   void HandleChange();
+  void ScheduleTimeout() { timer_.SetIfEarlier(services_.now); }
   void HandleTimeout();
 
   [[nodiscard]] ReceiveState GetState() const { return state_; }
@@ -159,6 +160,16 @@ class ReceivedCoflow final : public InboundGroup {
   void StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes, PayloadRef payload);
   // A pseudo-random sender of this coflow in another rack, or kUnknownHost if it finds none.
   [[nodiscard]] HostId ChooseOtherSender(FlowId flow_id) const;
+  // Replaces a slice of the holders that CopyPlacement no longer allows.
+  void CheckPlacement();
+  // Whether each stored flow has a confirmed second copy that CopyPlacement allows.
+  [[nodiscard]] bool HasSecondCopies() const;
+  // The condition under which the lead may count a committed manifest.
+  [[nodiscard]] bool CanReport() const {
+    return holding_->manifest->CountAbsentFlows() == 0 && HasSecondCopies();
+  }
+  // Seals the manifest, and makes or revokes the report, as the state of the flows requires.
+  void UpdateReport();
   void SealIfComplete();
   // Returns a callback that enters `state`, unless the list has grown or the coflow has ended.
   std::function<void()> MakeSyncCallback(ReceiveState state);
@@ -198,6 +209,8 @@ class ReceivedCoflow final : public InboundGroup {
   // The positions of the passes that take several slices.
   std::optional<WaitingOffers::Key> offer_cursor_;
   std::optional<size_t> flow_cursor_;
+  std::optional<size_t> placement_cursor_;
+  uint64_t placement_version_ = layers_.placement.GetVersion();  // At the start of that pass.
   absl::flat_hash_set<HostId> informed_senders_;
   // Senders whose flow another took over. They may still have grants, and so need the status.
   absl::btree_set<HostId> replaced_senders_;

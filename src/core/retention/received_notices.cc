@@ -15,9 +15,14 @@ void ReportLateOffer(Transmitter& transmitter, const Holding& holding, FlowId fl
 
 void ReceivedCoflow::SendReceipt(HostId peer, FlowId flow_id, uint64_t checksum,
                                  AttemptResult result, Duration delay) {
+  Outcome outcome = view_->GetOutcome();
+  // With finish_late, the lead would wait for this host's witnesses for copy_retention.
+  outcome.is_unknown |= AwaitsElection() && !outcome.IsFinal(view_->spec) &&
+                        services_.now > view_->GetDeadline() && view_->spec.finish_late &&
+                        layers_.facts.GetWitnessGroup().GetStallTime() <=
+                            services_.now - 3 * services_.options.outcome_timeout;
   layers_.transmitter.Post(
-      peer,
-      ReceiptFrame{GetKey(), flow_id, checksum, result, /*is_released=*/false, view_->GetOutcome()},
+      peer, ReceiptFrame{GetKey(), flow_id, checksum, result, /*is_released=*/false, outcome},
       delay);
 }
 
@@ -32,11 +37,11 @@ void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
       view_->GetOutcome()};
   if (view_->IsMoved(services_.options.host)) receipt.result = AttemptResult::kMoved;
   if (holding != nullptr) {
-    receipt = layers_.inventory.MakeReceipt(*holding, attempt);
     ReportLateOffer(layers_.transmitter, *holding, attempt.flow_id);
+    return layers_.receipts.AnswerOffer(peer, *holding, attempt, /*is_copied=*/false);
   }
-  if (holding != nullptr || receipt.result != AttemptResult::kPending ||
-      receipt.outcome.IsFailure(view_->spec) || view_->spec.recomputable) {
+  if (receipt.result != AttemptResult::kPending || receipt.outcome.IsFailure(view_->spec) ||
+      view_->spec.recomputable) {
     return layers_.transmitter.Post(peer, receipt, kPacedDelay);
   }
   // A silent lead can still send the list. A Receipt can be delayed until the copy is needed again,
@@ -245,11 +250,12 @@ void ReceivedCoflow::CloseSlice() {
     if (outcome.IsFailure(spec) &&
         std::max(view_->GetFlowCount().value_or(0), holding->assigned_flow_count) > listed_count_) {
       holding->was_sealed = false;
-    } else if (holding->state == HoldingState::kOpen && flows_.size() == listed_count_) {
-      if (!missing_flows_.empty()) ReportLateFlows();
+    } else if (holding_ && holding->state == HoldingState::kOpen &&
+               flows_.size() == listed_count_) {
+      ReportLateFlows();
       if (missing_flows_.size() < flows_.size()) holding->storage.LogMissingFlows(missing_flows_);
       holding->missing_flows = std::exchange(missing_flows_, {});
-    } else if (!missing_flows_.empty()) {
+    } else if (holding_) {
       ReportLateFlows();
       missing_flows_.clear();
     }
@@ -283,7 +289,11 @@ void ReceivedCoflow::ReportStalls(uint32_t stall_count) {
 // Without this report the lead counts every flow of this host as late.
 void ReceivedCoflow::ReportLateFlows() {
   const HostId lead = view_->spec.lead;
-  if (missing_flows_.size() == listed_count_ || flows_.size() < listed_count_ ||
+  const bool is_complete = missing_flows_.empty();
+  if ((is_complete &&
+       (!view_->GetOutcome().IsFailure(view_->spec) || view_->host_state.synced_flow_count > 0)) ||
+      holding_->manifest->CountAbsentFlows() > 0 || missing_flows_.size() == listed_count_ ||
+      flows_.size() < listed_count_ ||
       missing_flows_.size() >
           (lead == services_.options.host ? 16 * kSliceSize : kMaxFlowsPerFrame)) {
     return;

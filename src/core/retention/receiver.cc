@@ -61,18 +61,23 @@ void Receiver::RefuseReleasedCoflow(const Holding& holding) {
 }
 
 // A running coflow needs nothing more of a holding that was sealed before its release. The view
-// reports that to each incarnation of the lead.
+// reports that to each incarnation of the lead. But a lead that this host had given up for lost
+// must not succeed with the flows that were released for that reason.
 void Receiver::UpdateReleasedView(CoflowKey key) {
   const Holding* holding = layers_.inventory.FindHolding(key);
   if (holding == nullptr || holding->state != HoldingState::kReleased || !holding->was_sealed ||
-      !holding->spec.finish_late || holding->is_moved || holding->outcome.is_lead_lost ||
-      holding->outcome.IsFinal(holding->spec)) {
+      !(holding->spec.finish_late || (IsBulk(holding->spec) && holding->outcome.is_lead_lost)) ||
+      holding->is_moved || holding->outcome.IsFinal(holding->spec)) {
     released_views_.erase(key);
     return;
   }
   const auto [entry, is_new] = released_views_.try_emplace(key);
   if (!is_new) return;
   entry->second = layers_.follower.GetView(holding->spec, key, holding->outcome.GetStatuses());
+  if (holding->outcome.is_lead_lost) {
+    entry->second->host_state.failure = MissReason::kRefused;
+    return entry->second->QueryLead();
+  }
   const auto report = [reference = std::weak_ptr(entry->second),
                        flow_count = holding->digest.flow_count] {
     if (const ViewRef view = reference.lock()) {
@@ -81,6 +86,33 @@ void Receiver::UpdateReleasedView(CoflowKey key) {
     }
   };
   holding->spec.recomputable ? report() : layers_.facts.WaitUntilCommitted(kLazyDelay, report);
+}
+
+void Receiver::UpdateLeadRemoval(CoflowKey key) {
+  const Holding* holding = layers_.inventory.FindHolding(key);
+  if (holding == nullptr || !holding->IsClosedWithoutLead()) {
+    removed_lead_keys_.erase(key);
+    closed_views_.erase(key);
+  } else if (services_.options.membership->IsRemoved(holding->spec.lead)) {
+    removed_lead_keys_.insert(key);
+  } else if (removed_lead_keys_.erase(key) > 0) {
+    ResumeHolding(key);
+  } else if (holding->open_count == 0 && IsBulk(holding->spec) && !closed_views_.contains(key)) {
+    // An earlier incarnation has closed it, and only a list shows that the coflow still runs.
+    const ViewRef& view = closed_views_[key] = layers_.follower.GetView(holding->spec, key);
+    view->host_state.list_index = 0;
+    view->QueryLead();
+  }
+}
+
+void Receiver::ResumeHolding(CoflowKey key) {
+  if (coflows_.erase(key) > 0) limits_.RemoveEntry(key);
+  closed_views_.erase(key);
+  layers_.inventory.ResumeHolding(*layers_.inventory.FindHolding(key));
+}
+
+void Receiver::HandleMembership() {
+  for (const CoflowKey key : removed_lead_keys_) layers_.inventory.NoteChange(key);
 }
 
 // A closed holding has no view, but can still lack the final outcome.
@@ -99,6 +131,13 @@ void Receiver::HandleStatus(HostId peer, const StatusFrame& frame) {
 void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
   if (peer != frame.spec.lead) return;
+  // The removal of the lead can have been undone while this host was down.
+  if (const Holding* holding = FindClosedHolding(key);
+      holding != nullptr && holding->IsClosedWithoutLead() && IsBulk(frame.spec) &&
+      !frame.outcome.IsFinal(frame.spec) && (frame.time_left > 0s || frame.spec.finish_late) &&
+      frame.incarnation == static_cast<uint32_t>(services_.options.boot_id)) {
+    ResumeHolding(key);
+  }
   if (const Holding* holding = FindClosedHolding(key)) {
     const auto view = released_views_.find(key);
     return view != released_views_.end() && frame.flow_count == holding->digest.flow_count
@@ -114,8 +153,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
     if (const Holding* holding = FindClosedHolding(frame.key)) {
       if (!holding->was_sealed) RefuseReleasedCoflow(*holding);
       ReportLateOffer(layers_.transmitter, *holding, frame.attempt.flow_id);
-      return layers_.transmitter.Post(peer, layers_.inventory.MakeReceipt(*holding, frame.attempt),
-                                      kPacedDelay);
+      return layers_.receipts.AnswerOffer(peer, *holding, frame.attempt, frame.is_copied);
     }
     if (!CreateCoflow(frame.key, frame.spec ? &*frame.spec : nullptr)) {
       // The sender stops sending bytes, and polls until the table has room.
@@ -164,6 +202,7 @@ void Receiver::RevokeCopy(HostId peer, CoflowKey key, FlowId flow_id) {
 
 void Receiver::HandleChange(CoflowKey key) {
   UpdateReleasedView(key);
+  UpdateLeadRemoval(key);
   const Holding* holding = layers_.inventory.FindHolding(key);
   if (holding != nullptr && holding->state != HoldingState::kRestored && !holding->HasOutcome()) {
     CreateCoflow(key, nullptr);
@@ -189,6 +228,13 @@ void Receiver::CheckQuorum() {
   if (is_stalled == (stall_count_ % 2 == 1)) return;
   ++stall_count_;
   for (auto& [key, coflow] : coflows_) coflow.ReportStalls(stall_count_);
+}
+
+void Receiver::CheckPlacement() {
+  if (coflows_.empty()) return;
+  const uint64_t version = layers_.placement.GetVersion();
+  if (std::exchange(placement_version_, version) == version) return;
+  for (auto& [key, coflow] : coflows_) coflow.ScheduleTimeout();
 }
 
 void Receiver::HandleRecovery() {

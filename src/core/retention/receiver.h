@@ -30,6 +30,9 @@ class Receiver {
   void HandleElection();
   // Tells the leads if this host has been without a quorum for outcome_timeout, or has one again.
   void CheckQuorum();
+  // Has the running coflows check their holders, if CopyPlacement has become stricter.
+  void CheckPlacement();
+  void HandleMembership();
   // Call after each Poll of the ingress port.
   void HandlePortEvents();
 
@@ -53,13 +56,19 @@ class Receiver {
   [[nodiscard]] const Holding* FindClosedHolding(CoflowKey key) const;
   void RefuseReleasedCoflow(const Holding& holding);
   void UpdateReleasedView(CoflowKey key);
+  // Resumes a holding that was closed because its lead was removed, once that is undone.
+  void UpdateLeadRemoval(CoflowKey key);
+  void ResumeHolding(CoflowKey key);
 
   NodeServices& services_;
   const ReceiverLayers layers_;
   ReceiveLimits limits_;
   std::vector<Proposal> proposals_;
-  uint32_t stall_count_ = 0;                     // See HostState.
-  std::map<CoflowKey, ViewRef> released_views_;  // See UpdateReleasedView.
+  uint32_t stall_count_ = 0;  // See HostState.
+  uint64_t placement_version_ = 0;
+  absl::btree_set<CoflowKey> removed_lead_keys_;  // See UpdateLeadRemoval.
+  std::map<CoflowKey, ViewRef> closed_views_;     // The same.
+  std::map<CoflowKey, ViewRef> released_views_;   // See UpdateReleasedView.
   std::map<CoflowKey, ReceivedCoflow> coflows_;
 };
 

@@ -53,6 +53,7 @@ void Repairer::CheckAllHolders() {
 }
 
 void Repairer::CheckHolder(HostId holder) {
+  check_times_[holder] = services_.now;
   next_sweep_.is_holder_lost[holder] = holder == services_.options.host;
   if (!timer_.IsSet()) timer_.Set(services_.now);
 }
@@ -121,9 +122,11 @@ void Repairer::SweepSlice() {
       const auto is_lost = sweep_.is_holder_lost.find(flow.holder);
       if (is_lost == sweep_.is_holder_lost.end() || flow.state == FlowState::kLost) continue;
       const Id id{holding.key, flow.attempt.flow_id};
-      // The holder's confirmation no longer counts, so the manifest must not be sealed.
-      if (holding.state == HoldingState::kOpen && flow.state == FlowState::kStored)
+      // The holder's confirmation no longer counts, so the coflow must not succeed.
+      if (holding.NeedsCopies() && !holding.HasOutcome() && flow.state == FlowState::kStored) {
+        if (!HasUncopiedFlows(holding.key)) inventory_.NoteChange(holding.key);
         uncopied_flows_.try_emplace(id);
+      }
       if (!is_lost->second) {
         EnqueueFlow(flow.holder, {id});
       } else if (flow.state == FlowState::kStored) {
@@ -177,8 +180,9 @@ void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration 
   const Id id{holding.key, flow.attempt.flow_id};
   if (candidates_.contains(id)) FinishTask(id.first, id.second);
   if (placement_.IsMisplaced(flow.holder)) {
-    holding.manifest->SetHolder(flow, services_.options.host);
     uncopied_flows_[id].other_sender = other_sender;
+    if (holding.state != HoldingState::kOpen) return AssignHolder(holding, flow, 0);
+    holding.manifest->SetHolder(flow, services_.options.host);
   }
   uncopied_flows_[id].is_local = flow.holder == services_.options.host;
   if (flow.holder == services_.options.host) return AssignHolder(holding, flow, 0);
@@ -219,7 +223,10 @@ void Repairer::ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt) {
   const Id id{key, attempt.flow_id};
   if (!uncopied_flows_.contains(id)) return;
   const ManifestFlow* flow = FindFlow(id).second;
-  if (flow == nullptr || flow->holder != peer || flow->attempt != attempt) return;
+  if (flow == nullptr || flow->holder != peer || flow->attempt != attempt ||
+      placement_.IsMisplaced(peer)) {
+    return;
+  }
   uncopied_flows_.erase(id);
   if (flow->state == FlowState::kStored) FinishTask(key, attempt.flow_id);
   if (!HasUncopiedFlows(key)) inventory_.NoteChange(key);
@@ -274,10 +281,33 @@ bool Repairer::HasUncopiedFlows(CoflowKey key) const {
   return next != uncopied_flows_.end() && next->first.first == key;
 }
 
+bool Repairer::NeedsFirstCopy(Id id) const {
+  const Holding* holding =
+      uncopied_flows_.contains(id) ? inventory_.FindHolding(id.first) : nullptr;
+  return holding != nullptr && holding->state == HoldingState::kOpen;
+}
+
+bool Repairer::IsRepairPending(const Holding& holding, const ManifestFlow& flow) const {
+  if (flow.holder == services_.options.host) return !services_.options.allow_single_copy;
+  const Id id{holding.key, flow.attempt.flow_id};
+  const auto task = tasks_.find(id);
+  if (candidates_.contains(id) ||
+      (task != tasks_.end() && !task->second.is_routine && !task->second.handover)) {
+    return true;
+  }
+  // The flow may wait for its turn, unless its holder has had no event since the outcome.
+  const auto check_time = check_times_.find(flow.holder);
+  if (check_time == check_times_.end() || check_time->second < holding.end_time) return false;
+  const auto queue = queues_.find({flow.holder, false});
+  return sweep_.is_holder_lost.contains(flow.holder) ||
+         next_sweep_.is_holder_lost.contains(flow.holder) ||
+         (queue != queues_.end() && !queue->second.flows.empty());
+}
+
 bool Repairer::RecordRefusal(HostId peer, const CopyResultFrame& frame) {
   const auto flow = uncopied_flows_.find({frame.key, frame.attempt.flow_id});
   const Holding* holding = inventory_.FindHolding(frame.key);
-  if (flow == uncopied_flows_.end() || holding == nullptr) return false;
+  if (flow == uncopied_flows_.end() || !NeedsFirstCopy(flow->first)) return false;
   UncopiedFlow& uncopied = flow->second;
   uncopied.is_over_quota[peer] = frame.is_over_quota;
   // Refusals follow each other quickly, unless a host was taking the copy in between.
@@ -371,7 +401,10 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
   const HostId previous_host = FindCandidate(id).value_or(flow.holder);
   FinishTask(id.first, id.second);
   std::optional<HostId> holder;
-  if (uncopied_flows_.contains(id) && refusal_count == 0) holder = ChooseFirstHolder(holding, flow);
+  if (refusal_count == 0 && uncopied_flows_.contains(id) &&
+      (NeedsFirstCopy(id) || !IsBulk(holding.spec))) {
+    holder = ChooseFirstHolder(holding, flow);
+  }
   // A copy in this rack is better than none, but no flow is acknowledged with it.
   const bool allows_own_rack =
       !uncopied_flows_.contains(id) && refusal_count >= RepairTuning::kMaxPromptRefusalCount;
@@ -417,7 +450,7 @@ bool Repairer::HasPendingWork(Id id) const {
 }
 
 void Repairer::EnqueueFlow(HostId holder, QueuedFlow flow) {
-  const bool is_first_copy = uncopied_flows_.contains(flow.id);
+  const bool is_first_copy = NeedsFirstCopy(flow.id);
   std::deque<QueuedFlow>& flows = queues_[{holder, is_first_copy}].flows;
   flows.insert(is_first_copy ? flows.begin() : flows.end(), flow);
   ready_queues_.emplace(holder, is_first_copy);
@@ -429,7 +462,7 @@ Repairer::Task& Repairer::CreateTask(Id id, HostId holder, uint32_t refusal_coun
   Task& task = tasks_.try_emplace(id, *this, id).first->second;
   task.holder = holder;
   task.refusal_count = refusal_count;
-  task.is_first_copy = uncopied_flows_.contains(id);
+  task.is_first_copy = NeedsFirstCopy(id);
   ++queues_[{holder, task.is_first_copy}].task_count;
   return task;
 }
@@ -455,7 +488,7 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   if (candidate) candidates_[queued.id] = holder;
   if (flow->state != FlowState::kStored) return task.retry.Start(holder, 0s, Urgency::kBackground);
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
-  if (uncopied_flows_.contains(queued.id)) offer.time_left = holding->deadline - services_.now;
+  if (task.is_first_copy) offer.time_left = holding->deadline - services_.now;
   offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount;
   // A holder that may have the copy is awaited until it stalls, unless a deadline is running.
   IfUnreachable if_unreachable =
@@ -511,6 +544,8 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
                             Urgency::kBackground);
   } else if (frame.result == CopyResult::kCorrupt) {
     return task.retry.Start(peer, RepairTuning::kCorruptionBackoff, Urgency::kBackground);
+  } else if (uncopied_flows_.contains(id) && placement_.IsMisplaced(peer)) {
+    return task.retry.Start(peer, RepairTuning::kRefusalBackoff, Urgency::kBackground);
   } else if (!task.handover) {
     if (flow != nullptr && flow->attempt == frame.attempt && FindCandidate(id) == peer)
       RecordHolder(*holding, *flow, peer);
@@ -541,6 +576,8 @@ void Repairer::FinishTask(CoflowKey key, FlowId flow_id) {
 void Repairer::HandleChange(const Holding& holding) {
   const Id first{holding.key, 0};
   const Id last{holding.key, UINT64_MAX};
+  if (holding.HasOutcome() || !ShouldRepair(holding))
+    uncopied_flows_.erase(uncopied_flows_.lower_bound(first), uncopied_flows_.upper_bound(last));
   if (ShouldRepair(holding)) {
     ScheduleRoutineSweep();
     if (holding.manifest->CountFlows(FlowState::kReleased) == 0) return;
@@ -557,7 +594,6 @@ void Repairer::HandleChange(const Holding& holding) {
     }
     return;
   }
-  uncopied_flows_.erase(uncopied_flows_.lower_bound(first), uncopied_flows_.upper_bound(last));
   candidates_.erase(candidates_.lower_bound(first), candidates_.upper_bound(last));
   for (auto task = tasks_.lower_bound(first); task != tasks_.end() && task->first <= last;) {
     FinishTask(holding.key, (task++)->first.second);
@@ -566,7 +602,7 @@ void Repairer::HandleChange(const Holding& holding) {
 
 size_t Repairer::CountUnrepairedFlows() const {
   // A flow that waits for its first copy has not been acknowledged.
-  const auto is_repair = [&](const Id& id) { return !uncopied_flows_.contains(id); };
+  const auto is_repair = [&](const Id& id) { return !NeedsFirstCopy(id); };
   size_t count =
       search_.CountSoughtFlows() + std::ranges::count_if(tasks_, [&](const auto& entry) {
         const auto& [id, task] = entry;

@@ -61,7 +61,10 @@ class Repairer {
   void HandleVerdict(CoflowKey key, FlowId flow_id, Integrity integrity);
   // A missing flow is stored again.
   void HandleRecovery(CoflowKey key, FlowId flow_id);
+  // Whether a flow of a holding without an outcome lacks a confirmed second copy.
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
+  // Whether the second copy of a stored flow is absent or in doubt, also after the outcome.
+  [[nodiscard]] bool IsRepairPending(const Holding& holding, const ManifestFlow& flow) const;
   // Returns true once the quota of every other host has refused the first copy of the flow. For a
   // local flow, hosts that are silent or cannot store it are awaited only for GetSilenceLimit, and
   // not until the deadline.
@@ -144,6 +147,8 @@ class Repairer {
   void RecordHolder(Holding& holding, const ManifestFlow& flow, HostId holder);
   [[nodiscard]] std::optional<HostId> FindCandidate(Id id) const;
   [[nodiscard]] bool HasPendingWork(Id id) const;
+  // An uncopied flow of a sealed manifest may be acknowledged, so its copy is a repair.
+  [[nodiscard]] bool NeedsFirstCopy(Id id) const;
   void EnqueueFlow(HostId holder, QueuedFlow flow);
   // Replaces the flow's task, if it has one.
   Task& CreateTask(Id id, HostId holder, uint32_t refusal_count);
@@ -174,11 +179,12 @@ class Repairer {
   std::map<Id, Task> tasks_;
   // The position of each search for a holder: the host of the flow's task or queue entry.
   absl::btree_map<Id, HostId> candidates_;
-  absl::btree_map<Id, UncopiedFlow> uncopied_flows_;   // Those of RequireCopy.
+  absl::btree_map<Id, UncopiedFlow> uncopied_flows_;   // See HasUncopiedFlows.
   std::deque<std::pair<Time, Id>> awaited_copies_;     // Until their holders are asked.
   absl::btree_map<HostId, uint64_t> surplus_notices_;  // The notice_count, until it is echoed.
   uint64_t surplus_notice_count_ = 0;
-  std::vector<Handover> surplus_queries_;  // Until ConfirmSurplusCopies.
+  absl::btree_map<HostId, Time> check_times_;  // Of the last CheckHolder.
+  std::vector<Handover> surplus_queries_;      // Until ConfirmSurplusCopies.
   Timer surplus_timer_{services_.timers, [this] { ConfirmSurplusCopies(); }};
   Timer timer_;
   Timer awaited_copy_timer_;

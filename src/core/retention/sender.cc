@@ -216,6 +216,14 @@ bool Sender::FinishCopy(const CopyId& id) {
   return flow->is_copy_pending;
 }
 
+bool Sender::HandleCopyRequest(const CopyId& id) {
+  SentFlow* flow = FindFlow(id);
+  bool is_copying = false;
+  if (flow != nullptr)
+    UpdateCoflow(id.key, [&](SentCoflow& coflow) { is_copying = coflow.HandleCopyRequest(*flow); });
+  return is_copying;
+}
+
 void Sender::HandleLocalFlowStored(CoflowKey key, const Attempt& attempt) {
   if (SentFlow* flow = FindFlow(MakeCopyId(key, services_.options.host, attempt)))
     flow->coflow.ReplaceTemporaryCopy(*flow);

@@ -19,11 +19,13 @@ class Sender {
   // Returns the bytes that this host has stored as the receiver of an attempt, or null.
   using PayloadFinder = std::function<PayloadRef(CoflowKey, const Attempt&)>;
 
-  Sender(Ports& ports, LogWriter& log, const Timing& timing, Follower& follower, Lead& lead,
-         const CopyPlacement& placement, CopyStore& copies, PayloadFinder find_received_payload)
+  Sender(Ports& ports, LogWriter& log, const FactLog& facts, const Timing& timing,
+         Follower& follower, Lead& lead, const CopyPlacement& placement, CopyStore& copies,
+         PayloadFinder find_received_payload)
       : services_(ports.GetServices()),
         ports_(ports),
         log_(log),
+        facts_(facts),
         timing_(timing),
         follower_(follower),
         lead_(lead),
@@ -49,6 +51,8 @@ class Sender {
   void WriteCopies() { copy_writer_.Poll(); }
   // The receiver has the whole flow. Returns false unless a Send is going to produce its copy.
   bool FinishCopy(const CopyId& id);
+  // See SentCoflow::HandleCopyRequest.
+  bool HandleCopyRequest(const CopyId& id);
   // This host's receiver has stored a flow that this host sends.
   void HandleLocalFlowStored(CoflowKey key, const Attempt& attempt);
   // Fails the Sends of that attempt, if this host has any.
@@ -89,6 +93,7 @@ class Sender {
   NodeServices& services_;
   Ports& ports_;
   const LogWriter& log_;
+  const FactLog& facts_;
   const Timing& timing_;
   Follower& follower_;
   Lead& lead_;

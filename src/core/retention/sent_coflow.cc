@@ -45,7 +45,7 @@ bool SentFlow::CanShareSource(const SendRequest& request) const {
 }
 
 void SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) {
-  coflow.progress_time_ = coflow.services_.now;
+  progress_time = coflow.progress_time_ = coflow.services_.now;
   if (CanShareSource(request)) return handles.push_back(handle);
   queued_sends.push_back({handle, request});
   coflow.sender_.flow_counts_.Add(coflow.spec.owner_uid);
@@ -106,6 +106,25 @@ bool SentCoflow::IsOver() const { return outcome_.IsFinal(spec) || services_.now
 Time SentCoflow::GetResultDeadline() const {
   return (outcome_.IsFinal(spec) ? progress_time_ : std::max(deadline_, progress_time_)) +
          3 * services_.options.outcome_timeout;
+}
+
+Time SentCoflow::GetResultLimit(Time progress_time) const {
+  return std::max(outcome_.IsFinal(spec) ? final_time_ : GetExpiry(), progress_time) +
+         5 * services_.options.outcome_timeout;
+}
+
+Error SentCoflow::MakeOverdueError(const SentFlow& flow) const {
+  const HostId receiver = flow.GetReceiver();
+  const bool is_silent = receiver != services_.options.host &&
+                         sender_.ports_.GetPeers().GetLastHeardTime(receiver) <
+                             services_.now - 2 * services_.options.outcome_timeout;
+  const std::string_view cause =
+      is_silent ? "is silent, and has given no result" : "responds, but has no result";
+  Error error = MakeUnknownOutcomeError(spec);
+  error.message += fmt::format("; host {} {} for flow {}", receiver, cause, flow.GetFlowId());
+  // The Send may have succeeded, so the code stays.
+  error.message = sender_.facts_.ExplainError(error).message;
+  return error;
 }
 
 void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
@@ -228,6 +247,18 @@ void SentCoflow::HandleCopyEnd(SentFlow& flow) {
   ConfirmCopy(flow);
 }
 
+bool SentCoflow::HandleCopyRequest(SentFlow& flow) {
+  if (!outcome_.IsSuccess()) return false;
+  if (!flow.is_copied_here && !flow.is_copy_shared) {
+    FailSource(flow, ErrorCode::kDataLoss,
+               "the receiver has lost this flow of a complete coflow, and no host has a copy");
+    return false;
+  }
+  const bool is_copying = sender_.FinishCopy(flow.GetCopyId());
+  if (is_copying || IsCopied(flow)) flow.progress_time = services_.now;
+  return is_copying;
+}
+
 // A receiver ignores a confirmation that precedes the Offer, and the control queue can overtake an
 // Offer with payload. So it follows the receiver's response, which also paces it. A flow that needs
 // no grant gets that response late, so its confirmation uses the queue of its payload.
@@ -247,7 +278,10 @@ void SentCoflow::UpdateDemand() {
   const bool is_over = IsOver();
   if (!sweep_cursor_) {
     const Time result_deadline = std::max(GetResultDeadline(), services_.now + kBulkTimeout);
-    timer_.SetLazily(is_over ? result_deadline : std::min(GetExpiry(), result_deadline));
+    // Later Sends must not postpone the end of the earlier ones.
+    const Time limit = std::min(std::max(GetResultLimit(Time::min()), services_.now + kBulkTimeout),
+                                timer_.GetTime());
+    timer_.SetLazily(std::min(is_over ? limit : GetExpiry(), result_deadline));
   }
   if (is_over) {
     // The flows that are not yet offered must ask for their results.
@@ -278,7 +312,7 @@ void SentCoflow::MergeOutcome(Outcome outcome, Time deadline) {
   if (!has_changed && !is_earlier) return;
   if (is_earlier) deadline_ = deadline;
   if (has_changed && outcome_.IsFinal(spec)) {
-    progress_time_ = services_.now;
+    final_time_ = progress_time_ = services_.now;
     // The flows of a short coflow ask for a missing result soon enough.
     if (!outcome_.IsSuccess() || IsBulk(spec) || spec.finish_late) StartSweep();
   }
@@ -330,11 +364,8 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
       membership.IsRemoved(flow.GetReceiver())) {
     return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
   }
-  if (services_.now >= GetResultDeadline()) {
-    if (IsOver()) return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
-    // The receiver may return, and the flow then goes on without its job.
-    AnswerRequests(flow, MakeUnknownOutcomeError(spec));
-  }
+  if (services_.now >= std::min(GetResultDeadline(), GetResultLimit(flow.progress_time)))
+    return RemoveFlow(flow, MakeOverdueError(flow), /*keeps_copy=*/true);
   if (flow.state == SendState::kQueued
           ? IsOver()
           : flow.receiver_boot_id != sender_.ports_.GetPeers().GetBootId(flow.GetReceiver())) {
@@ -476,6 +507,9 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
     sender_.ports_.GetPeers().NoteTimeLeft(flow.GetReceiver(), spec, *frame.time_left);
   MergeOutcome(frame.outcome);
   progress_time_ = services_.now;
+  // A restarted lead can wait so long for a clock. The receiver reports a lead that is silent.
+  if (!outcome_.IsFinal(spec) && services_.now < GetExpiry() + services_.options.host_loss_timeout)
+    flow.progress_time = services_.now;
   if (outcome_.IsFailure(spec)) return CheckFlow(flow);
   const auto fail = [&](ErrorCode code, std::string_view cause) {
     // A receiver without a store answers no heartbeat, so it would never free the copy.
@@ -504,7 +538,7 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
       break;
   }
   if (frame.is_released || frame.outcome.is_unknown) {
-    return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
+    return RemoveFlow(flow, MakeOverdueError(flow), /*keeps_copy=*/true);
   }
   if (flow.state == SendState::kQueued) return;
   if (frame.result == AttemptResult::kPending) {

@@ -47,6 +47,7 @@ struct SentFlow : OutboundTransfer {
   // The last grant's arrival and deadline, which show for how long the next was delayed.
   Time grant_time = send_time;
   Time grant_deadline;
+  Time progress_time = send_time;  // The last event after which a result can still be expected.
   SendState state = SendState::kQueued;
   bool is_in_memory;
   bool is_spilled = false;          // The source is now in this host's store.
@@ -95,6 +96,8 @@ class SentCoflow final : public OutboundGroup {
   // Makes the copy cover at least `granted_size` bytes.
   void ExtendCopy(SentFlow& flow, uint64_t granted_size);
   void HandleCopyEnd(SentFlow& flow);
+  // The receiver has lost the flow. Returns true if this Send is going to produce a copy for it.
+  bool HandleCopyRequest(SentFlow& flow);
   // Makes the received bytes of a local flow its source, so that it takes its space only once.
   void ReplaceTemporaryCopy(SentFlow& flow);
   // Calls SpillFlow for the next `remaining_count` flows at most, and subtracts their number.
@@ -115,7 +118,11 @@ class SentCoflow final : public OutboundGroup {
   [[nodiscard]] Time GetExpiry() const;
   // Later bytes would be useless, and would compete with those of live coflows.
   [[nodiscard]] bool IsOver() const;
+  // When the Sends fail if no receiver responds.
   [[nodiscard]] Time GetResultDeadline() const;
+  // When a flow with this `progress_time` fails although receivers respond.
+  [[nodiscard]] Time GetResultLimit(Time progress_time) const;
+  [[nodiscard]] Error MakeOverdueError(const SentFlow& flow) const;
   void UpdateDemand();
   void HandlePendingTimeout();
   // The lead then announces each change of the outcome to this host.
@@ -158,6 +165,7 @@ class SentCoflow final : public OutboundGroup {
   Time deadline_;  // The best estimate, for scheduling.
   Time latest_deadline_;
   Time progress_time_;  // Of the last Send or response.
+  Time final_time_;     // When this host learned of the final outcome.
   ViewRef view_;        // Only on the lead, or after a proposal or RegisterAtLead.
   // A flow has one receiver; the key includes it so that a wrong one gets the receiver's error.
   absl::btree_map<FlowKey, std::unique_ptr<SentFlow>> flows_;

@@ -58,7 +58,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       outcome_search_(services_, transmitter_, facts_, follower_, inventory_),
       readers_(services_, facts_, lead_, inventory_, scrubber_, search_, outcome_search_,
                owner_check_),
-      receipts_(services_, transmitter_, timing_, inventory_),
+      receipts_(services_, transmitter_, timing_, log_, inventory_, repairer_, search_),
       sinks_(services_, store),
       copy_sender_(ports, follower_, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
       copy_receiver_(
@@ -74,7 +74,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       handover_(services_, transmitter_, peers_, placement_, copies_),
       repairer_(services_, transmitter_, peers_, facts_, placement_, holder_monitor_, inventory_,
                 copy_sender_, search_),
-      sender_(ports, log_, timing_, follower_, lead_, placement_, copies_,
+      sender_(ports, log_, facts_, timing_, follower_, lead_, placement_, copies_,
               std::bind_front(&StoredCoflows::FindReceivedPayload, this)),
       receiver_({ports, transmitter_, peers_, log_, facts_, timing_, announcer_, follower_, sinks_,
                  inventory_, receipts_, placement_, repairer_, scrubber_,
@@ -268,7 +268,10 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
 void StoredCoflows::HandleMembership() {
   facts_.HandleMembership();
   witness_.HandleMembership();
+  placement_.HandleMembership();
+  lead_.HandleMembership();
   follower_.HandleMembership();
+  receiver_.HandleMembership();
   repairer_.HandleMembership();
   search_.HandleMembership();
   sender_.HandleMembership();
@@ -318,6 +321,7 @@ bool StoredCoflows::AnswerClients() {
   watchers_.SendUpdates();
   receiver_.RetryOffers();
   receiver_.CheckQuorum();
+  receiver_.CheckPlacement();
   return readers_.AnswerRequests();
 }
 

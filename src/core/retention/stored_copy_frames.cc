@@ -41,6 +41,7 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
   const CopyId id = MakeCopyId(key, peer, frame.attempt);
   copies_.ConfirmCopies(key, peer);
+  if (sender_.HandleCopyRequest(id)) return;
   const std::optional<Integrity> integrity = copies_.FindIntegrity(id);
   if (integrity == Integrity::kIntact) {
     copy_sender_.StartCopy(peer, key, {frame.spec, peer, frame.attempt}, copies_.FindPayload(id),

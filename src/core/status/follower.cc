@@ -253,7 +253,22 @@ void CoflowView::CheckSilence() {
     ++services.metrics.outcomes_unknown;
     follower_.changed_keys_.push_back(key);
   }
-  if (is_removed) MergeOutcome({.is_lead_lost = true, .is_unknown = true});
+  // Unlike is_lead_lost, this spreads to no other host, and so can be undone.
+  if (is_removed) MergeOutcome({.is_unknown = true});
+}
+
+void CoflowView::HandleMembership() {
+  if (state_ != ViewState::kFinished) return CheckSilence();
+  if (outcome_.IsFinal(spec) || outcome_.is_lead_lost ||
+      follower_.services_.options.membership->IsRemoved(spec.lead)) {
+    return;
+  }
+  outcome_.is_unknown = false;
+  SetState(state_, ViewState::kQuerying);
+  follower_.changed_keys_.push_back(key);
+  heard_time_ = follower_.services_.now;
+  CheckSilence();
+  QueryLead();
 }
 
 ViewRef Follower::GetView(const CoflowSpec& spec, CoflowKey key, const Outcome& known_outcome) {
@@ -293,9 +308,7 @@ void Follower::HandleStatus(HostId peer, const StatusFrame& frame) {
 }
 
 void Follower::HandleMembership() {
-  for (const auto& [key, view] : views_) {
-    if (view->state_ != ViewState::kFinished) view->CheckSilence();
-  }
+  for (const auto& [key, view] : views_) view->HandleMembership();
 }
 
 void Follower::HandleRestart(HostId lead) {

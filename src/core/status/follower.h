@@ -20,7 +20,8 @@ enum class ViewState : uint8_t {
 };
 
 constexpr bool IsValidTransition(ViewState from, ViewState to) {
-  return from != ViewState::kFinished || to == ViewState::kFinished;
+  // The removal of a lead can be undone.
+  return from != ViewState::kFinished || to == ViewState::kFinished || to == ViewState::kQuerying;
 }
 
 class CoflowView : public std::enable_shared_from_this<CoflowView> {
@@ -83,6 +84,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   void AwaitResponse(Duration timeout);
   void SendQuery();
   void CheckSilence();
+  void HandleMembership();
   void ProbeLead();
 
   Follower& follower_;

@@ -322,6 +322,12 @@ void Lead::HandleRestart(HostId peer) {
   for (const CoflowKey key : running_keys_) coflows_.at(key).HandleRestart(peer);
 }
 
+void Lead::HandleMembership() {
+  // A decision can finish a coflow.
+  for (const CoflowKey key : std::vector(running_keys_.begin(), running_keys_.end()))
+    coflows_.at(key).HandleMembership();
+}
+
 void Lead::UpdateReachability(HostId receiver) {
   for (const CoflowKey key : running_keys_) coflows_.at(key).UpdateReachability(receiver);
 }

@@ -38,6 +38,7 @@ class Lead {
   // See OutcomeCheckFrame::released_flow_count.
   void HandleAbsentRelease(CoflowKey key, HostId receiver, uint32_t flow_count);
   void HandleRestart(HostId peer);
+  void HandleMembership();
   // The witnesses, or their clocks, have changed.
   void HandleClockChange();
   // Lets the receiver's flow list share a datagram with this host's first Offer to it.

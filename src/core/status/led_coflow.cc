@@ -309,6 +309,7 @@ void LedCoflow::ContactReceiver(HostId receiver) {
 bool LedCoflow::IsSynced(HostId receiver) const {
   const auto found = participants_.find(receiver);
   return found != participants_.end() &&
+         (!found->second.is_unlisted || found->second.is_released) &&
          found->second.synced_flow_count == list_.GetFlows(receiver).size();
 }
 
@@ -410,6 +411,10 @@ void LedCoflow::HandleAbsentRelease(HostId receiver, uint32_t flow_count) {
   if (state_ != LeadState::kRunning || !list_.receivers.contains(receiver) ||
       GetServices().options.membership->Contains(receiver)) {
     return;
+  }
+  if (flow_count == list_.GetFlows(receiver).size()) {
+    participants_[receiver].is_released = true;
+    CountReceivers();
   }
   HandleReport(receiver, {key_, flow_count == list_.GetFlows(receiver).size()
                                     ? HostState{.synced_flow_count = flow_count}

@@ -73,6 +73,8 @@ class LedCoflow {
   // Call once the list of an earlier incarnation's coflow is restored.
   void PollReceivers();
   void HandleRestart(HostId peer);
+  // The report of a receiver counts only while the cluster file lists it.
+  void HandleMembership();
   // `receiver` has become silent or stalled, still is, or has recovered.
   void UpdateReachability(HostId receiver);
   // Records the deadline on the clocks of new or rebooted witnesses.
@@ -107,6 +109,8 @@ class LedCoflow {
     bool has_had_list = false;   // In any incarnation.
     bool has_restarted = false;  // Since then.
     bool is_watching = false;
+    bool is_unlisted = false;    // By the cluster file, as of the decision at the latest.
+    bool is_released = false;    // See HandleAbsentRelease.
     bool is_superseded = false;  // Another daemon with its id has had the list since.
     bool is_ready = false;       // Its ingress port agrees to admission.
     std::optional<std::vector<FlowId>> late_flows;
@@ -167,7 +171,7 @@ class LedCoflow {
   // recomputable coflow that is at once.
   void AwaitCommit(std::function<void(LedCoflow&)> action);
 
-  // led_outages.cc has these.
+  // led_outages.cc has these, and HandleMembership.
   [[nodiscard]] bool IsStalled(HostId receiver) const;
   void EndOutage(HostId receiver);
   void AnnounceOutages();

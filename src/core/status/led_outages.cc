@@ -1,8 +1,32 @@
-// How a LedCoflow tells its watchers of the receivers that are silent or cannot commit.
+// How a LedCoflow treats the receivers that are unlisted, are silent or cannot commit.
 #include "core/status/lead.h"
 #include "core/status/led_coflow.h"
 
 namespace coflow {
+
+void LedCoflow::HandleMembership() {
+  if (state_ > LeadState::kRunning) return;
+  NodeServices& services = GetServices();
+  bool has_changed = false;
+  for (auto& [host, participant] : participants_) {
+    const bool is_unlisted = !services.options.membership->Contains(host);
+    if (std::exchange(participant.is_unlisted, is_unlisted) == is_unlisted ||
+        participant.is_released || !list_.receivers.contains(host)) {
+      continue;
+    }
+    has_changed = true;
+    if (is_unlisted || spec_.recomputable) continue;
+    // Meanwhile its witnesses can have erased the manifest, so it commits that again.
+    participant.synced_flow_count = 0;
+    participant.has_restarted = true;
+    participant.has_echoed_nonce = false;
+    participant.nonce = services.random() | 1;
+    AnnounceTo(host);
+  }
+  if (!has_changed || state_ != LeadState::kRunning) return;
+  CountReceivers();
+  Decide();
+}
 
 bool LedCoflow::IsStalled(HostId receiver) const {
   const auto found = participants_.find(receiver);

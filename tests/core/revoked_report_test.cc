@@ -1,0 +1,262 @@
+// A coflow and its Sends succeed only while each flow is at a listed receiver, and has a confirmed
+// second copy in another rack.
+#include <fmt/format.h>
+
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RevokedReportTest : public ScenarioTest {
+ protected:
+  static constexpr HostId kReceiver = 0;
+  static constexpr HostId kSender = 1;
+  static constexpr HostId kLead = 2;
+  static constexpr HostId kLastSender = 3;
+  static constexpr uint64_t kFlowSize = 300'000;
+
+  // Hosts 0 and 1 share a rack.
+  void StartRacks() {
+    SimulatedClusterOptions options{.host_count = 8};
+    for (size_t host = 0; host < options.host_count; ++host)
+      options.labels.push_back({fmt::format("rack{}", host / 2)});
+    Start(std::move(options));
+    cluster->RunFor(3s);
+  }
+  void OpenCoflow(CoflowOptions options = {.timeout = 600s}) {
+    options.flows = {{0, kReceiver, kSender}, {1, kLead, kLastSender}};
+    coflow = Create(kLead, std::move(options));
+    Open(coflow);
+    cluster->RunFor(100ms);
+  }
+  Log SendFlow(FlowId id, uint64_t size = kFlowSize) {
+    return Send(coflow, coflow.flows[id], size);
+  }
+  void SyncFirstFlow(CoflowOptions options = {.timeout = 600s}) {
+    OpenCoflow(std::move(options));
+    SendFlow(0);
+    cluster->RunFor(2s);
+  }
+  void ExpectFlowAfterRackLoss() {
+    for (const HostId host : {kReceiver, kSender}) GetHost(host).Kill();
+    for (const HostId host : {kReceiver, kSender}) Restart(host, /*wipe_disk=*/true);
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowSize), ElementsAre(0));
+  }
+  StatusUpdate GetStatusUpdate() {
+    const Log log = GetHost(kLead).Submit(StatusRequest{coflow.spec});
+    const auto* update = Finish(log).GetLast<StatusUpdate>();
+    return update != nullptr ? *update : StatusUpdate{};
+  }
+  std::vector<FlowId> ListLateFlowIds() {
+    std::vector<FlowId> ids;
+    for (const ExpectedFlow& flow : GetStatusUpdate().late_flows) ids.push_back(flow.id);
+    return ids;
+  }
+  // Only the cluster file of `host` changes.
+  void RemoveLeadAt(HostId host, Duration duration) {
+    cluster->OmitMembersAt(host, {kLead}, /*is_declared=*/true);
+    cluster->RunFor(duration);
+  }
+  void UndoRemoval() { cluster->SetMembers({}, /*is_member=*/true); }
+
+  Coflow coflow;
+};
+
+TEST_F(RevokedReportTest, FlowSentWithinAPartitionedRackIsCopiedOutAfterTheHeal) {
+  StartRacks();
+  OpenCoflow();
+  cluster->GetFabric().Partition({kReceiver, kSender});
+  cluster->RunFor(40s);
+  const Log send = SendFlow(0);
+  cluster->RunFor(2s);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(30s);
+  SendFlow(1);
+  ASSERT_EQ(GetError(send), std::nullopt);
+  ExpectFlowAfterRackLoss();
+}
+
+TEST_F(RevokedReportTest, QueryDirectlyAfterAHealGetsTwoRacks) {
+  for (const HostId lead : {kLead, kReceiver}) {
+    SCOPED_TRACE(lead);
+    StartRacks();
+    cluster->GetFabric().Partition({kReceiver, kSender});
+    cluster->RunFor(60s);
+    cluster->GetFabric().HealPartitions();
+    coflow = Launch(lead, {.timeout = 1s, .flows = {{0, kReceiver, kSender}}}, kFlowSize);
+    ASSERT_EQ(GetError(coflow.sends[0]), std::nullopt);
+    ExpectFlowAfterRackLoss();
+  }
+}
+
+TEST_F(RevokedReportTest, LostNoticeOfAnUndoneDrainDoesNotWaiveTheRackRule) {
+  Start({.host_count = 3, .labels = {{"rack0"}, {"rack0"}, {"rack1"}}});
+  ExpectOnTime(Launch(kReceiver, {.timeout = 10s, .flows = {{0, kReceiver, kLead}}}, 100));
+  GetHost(kLead).SetDraining(true);
+  cluster->RunFor(100ms);
+  cluster->GetFabric().Partition({kLead});
+  GetHost(kLead).SetDraining(false);
+  cluster->RunFor(100ms);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(20s);
+  const uint64_t copy_count = GetHost(kLead).GetMetrics().held_copies;
+  ExpectOnTime(Launch(kReceiver, {.timeout = 10s, .flows = {{0, kReceiver, kSender}}}, 100));
+  EXPECT_EQ(GetHost(kLead).GetMetrics().held_copies, copy_count + 1);
+}
+
+TEST_F(RevokedReportTest, SealedReceiverDelaysTheSuccessUntilTheCopyIsRebuilt) {
+  constexpr uint64_t kLargeSize = 4'000'000;
+  Start({.host_count = 8, .fabric = {.link_mbps = 10}});
+  OpenCoflow();
+  SendFlow(0, kLargeSize);
+  cluster->RunFor(6s);
+  GetHost(kSender).LosePower();  // Otherwise its job repeats the Send.
+  Restart(kSender, /*wipe_disk=*/true);
+  cluster->RunFor(500ms);
+  ASSERT_EQ(GetError(SendFlow(1, 100)), std::nullopt);
+  Restart(kReceiver, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, kReceiver, kLargeSize), ElementsAre(0));
+}
+
+TEST_F(RevokedReportTest, RepeatedSendWaitsForTheRebuiltCopy) {
+  constexpr uint64_t kLargeSize = 4'000'000;
+  Start({.host_count = 8, .fabric = {.link_mbps = 10}});
+  OpenCoflow();
+  SendFlow(0, kLargeSize);
+  cluster->RunFor(6s);
+  GetHost(kSender).Kill();
+  ASSERT_EQ(GetError(SendFlow(1, 100)), std::nullopt);
+  Restart(kSender, /*wipe_disk=*/true);
+  cluster->RunFor(500ms);
+  ASSERT_EQ(GetError(SendFlow(0, kLargeSize)), std::nullopt);
+  Restart(kReceiver, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, kReceiver, kLargeSize), ElementsAre(0));
+}
+
+TEST_F(RevokedReportTest, RepeatedSendRestoresALostFlow) {
+  for (const uint64_t size : {1000, 3'000'000}) {
+    SetUp();
+    OpenCoflow();
+    SendFlow(0, size);
+    ASSERT_EQ(GetError(SendFlow(1)), std::nullopt);
+    GetHost(kSender).Kill();
+    for (const HostId host : {kReceiver, kSender}) Restart(host, /*wipe_disk=*/true);
+    ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReadRequest{coflow.spec})), ErrorCode::kDataLoss);
+    EXPECT_EQ(GetError(SendFlow(0, size)), std::nullopt);
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, size), ElementsAre(0));
+    EXPECT_EQ(GetHost(kSender).GetMetrics().held_copies, 1U);
+  }
+}
+
+TEST_F(RevokedReportTest, RepeatedLocalSendOfALostFlowFails) {
+  coflow = Launch(kLead, {.timeout = 600s, .flows = {{0, kReceiver, kReceiver}}}, kFlowSize);
+  ExpectOnTime(coflow);
+  ASSERT_EQ(GetHost(kLead).GetMetrics().held_copies, 1U);
+  GetHost(kLead).Kill();
+  for (const HostId host : {kReceiver, kLead}) Restart(host, /*wipe_disk=*/true);
+  ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReadRequest{coflow.spec})), ErrorCode::kDataLoss);
+  EXPECT_EQ(GetError(SendFlow(0)), ErrorCode::kDataLoss);
+}
+
+TEST_F(RevokedReportTest, RemovedReceiverIsMovedBeforeTheSuccess) {
+  SyncFirstFlow();
+  GetHost(kReceiver).Kill();
+  cluster->SetMembers({kReceiver}, /*is_member=*/false);
+  const Log send = SendFlow(1);
+  cluster->RunFor(20s);
+  ASSERT_THAT(send->replies, IsEmpty());
+  ASSERT_EQ(GetError(GetHost(kLead).Submit(MoveRequest{coflow.spec, kReceiver, 5})), std::nullopt);
+  Send(coflow, {0, 5, kSender}, kFlowSize);
+  EXPECT_EQ(GetError(send), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, 5, kFlowSize), ElementsAre(0));
+}
+
+TEST_F(RevokedReportTest, ReceiverReportsAgainOnceItsRemovalIsUndone) {
+  for (const bool is_recomputable : {false, true}) {
+    SetUp();
+    SyncFirstFlow({.timeout = 600s, .recomputable = is_recomputable});
+    cluster->OmitMembersAt(kLead, {kReceiver}, /*is_declared=*/true);
+    const Log send = SendFlow(1);
+    cluster->RunFor(20s);
+    ASSERT_THAT(send->replies, IsEmpty());
+    UndoRemoval();
+    cluster->RunFor(10s);
+    EXPECT_EQ(GetStatusUpdate().status, Status::kComplete);
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowSize), ElementsAre(0));
+  }
+}
+
+TEST_F(RevokedReportTest, FlowsOfARemovedReceiverAreLate) {
+  SyncFirstFlow({.timeout = 20s});
+  GetHost(kReceiver).Kill();
+  cluster->SetMembers({kReceiver}, /*is_member=*/false);
+  cluster->RunFor(20s);
+  EXPECT_THAT(ListLateFlowIds(), ElementsAre(0, 1));
+}
+
+TEST_F(RevokedReportTest, FlowThatLacksOnlyItsSecondCopyIsNotLate) {
+  cluster->RunFor(1s);
+  DropFrames<CopyOfferFrame>(INT_MAX);
+  coflow = Launch(kLead, {.timeout = 500ms, .flows = {{0, kReceiver, kReceiver}}}, 1000);
+  ASSERT_EQ(GetError(coflow.sends[0]), ErrorCode::kMissed);
+  cluster->RunFor(100ms);
+  EXPECT_THAT(ListLateFlowIds(), IsEmpty());
+}
+
+// The removal is shorter or longer than the retention, and the receiver may restart at its end.
+TEST_F(RevokedReportTest, RetentionDoesNotRunWhileARemovedLeadCanSucceed) {
+  for (const Duration duration : {6s, 40s}) {
+    for (const bool restarts : {false, true}) {
+      SetUp();
+      SyncFirstFlow({.timeout = 600s, .retention = 20s});
+      RemoveLeadAt(kReceiver, duration);
+      if (restarts) GetHost(kReceiver).Kill();
+      UndoRemoval();
+      if (restarts) Restart(kReceiver);
+      cluster->RunFor(25s);
+      const Log list = GetHost(kReceiver).Submit(ListRequest{{.min_age = 0s}});
+      EXPECT_THAT(Finish(list).GetLast<ReportList>()->reports, IsEmpty());
+      ASSERT_EQ(GetError(SendFlow(1)), std::nullopt);
+      EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowSize), ElementsAre(0));
+    }
+  }
+}
+
+TEST_F(RevokedReportTest, UnsealedReceiverGoesOnOnceTheRemovalOfItsLeadIsUndone) {
+  for (const bool restarts : {false, true}) {
+    SCOPED_TRACE(restarts);
+    SetUp();
+    coflow = Create(
+        kLead, {.timeout = 600s, .flows = {{0, kReceiver, kSender}, {1, kReceiver, kLastSender}}});
+    Open(coflow);
+    SendFlow(0);
+    cluster->RunFor(2s);
+    RemoveLeadAt(kReceiver, 30s);
+    if (restarts) GetHost(kReceiver).Kill();
+    UndoRemoval();
+    if (restarts) Restart(kReceiver);
+    cluster->RunFor(5s);
+    ASSERT_EQ(GetError(SendFlow(1)), std::nullopt);
+    Restart(kReceiver);
+    const Log read = GetHost(kReceiver).Submit(ReadRequest{coflow.spec});
+    ASSERT_EQ(GetError(read), std::nullopt);
+    EXPECT_THAT(read->GetLast<FlowData>()->missing_flows, IsEmpty());
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowSize), ElementsAre(0, 1));
+  }
+}
+
+TEST_F(RevokedReportTest, ReleaseDuringTheRemovalOfTheLeadFailsTheCoflow) {
+  SyncFirstFlow();
+  RemoveLeadAt(kReceiver, 6s);
+  ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(100s);
+  UndoRemoval();
+  cluster->RunFor(5s);
+  EXPECT_EQ(GetError(SendFlow(1)), ErrorCode::kMissed);
+}
+
+}  // namespace
+}  // namespace coflow
