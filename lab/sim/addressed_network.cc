@@ -58,9 +58,15 @@ void Machine::Join(Machine* seed, std::optional<HostId> host) {
 
 void Machine::ContactSeed(const Machine& seed) {
   if (seed.host_ == host_) return;
-  SetPeerAddress(seed.host_, seed.GetAddress());
+  if (!node_->HasLiveRecord(seed.host_)) SetPeerAddress(seed.host_, seed.GetAddress());
   node_->HandleSeed(network_.GetTime(), seed.host_);
   alarm_.Set(network_.GetTime());
+}
+
+Node& Machine::GetMutableNode() {
+  node_->AdvanceTime(network_.GetTime());
+  alarm_.Set(network_.GetTime());
+  return *node_;
 }
 
 void Machine::Kill() {
@@ -140,6 +146,7 @@ void Machine::CommitDatagram(const DatagramHeader& header, size_t size) {
                     {begin, begin + static_cast<ptrdiff_t>(size)}};
   const AddressedNetworkOptions& options = network_.options;
   if (!index || *index >= network_.machines.size() ||
+      size + kEnvelopeBytes + kIpUdpBytes > options.path_mtu ||
       (network_.is_blocked && network_.is_blocked(index_, *index)) ||
       std::generate_canonical<double, 32>(network_.random) < options.loss) {
     return;

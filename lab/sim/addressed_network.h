@@ -33,6 +33,8 @@ class Machine final : private Environment {
   void Kill();
   void Stop();
   void SetPaused(bool is_paused);
+  // For the inputs that a driver gives directly. A Poll follows.
+  Node& GetMutableNode();
   // As if its node had sent `plaintext`.
   void SendDatagram(HostId peer, Bytes plaintext);
 
@@ -104,6 +106,7 @@ struct AddressedNetworkOptions {
   bool is_verified = false;
   Duration delay = std::chrono::microseconds(200);  // One way, plus up to half as much.
   double loss = 0;
+  size_t path_mtu = SIZE_MAX;  // Larger packets are dropped.
 };
 
 class AddressedNetwork {

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "config/key_file.h"
 #include "config/values.h"
@@ -9,8 +10,6 @@
 namespace coflow {
 namespace {
 
-constexpr Duration kJoinTimeout = std::chrono::seconds(3);
-constexpr size_t kMaxAskedSeedCount = 512;
 constexpr size_t kMaxReportedSeedCount = 4;
 constexpr const char* kDefaultKeyFile = "/etc/coflow/cluster.key";
 
@@ -31,7 +30,7 @@ Result<HostConfig> BuildJoinerHost(const JoinOptions& options) {
       return error;
     });
   };
-  read("name", options.name.empty() ? GetMachineName() : options.name, host.name,
+  read("name", options.name.empty() ? DeriveJoinerName(GetMachineName()) : options.name, host.name,
        schema::HostName{});
   read("address", options.address, host.address, schema::Address{});
   read("rack", options.rack, host.labels.rack, schema::Label{});
@@ -60,23 +59,24 @@ Result<SocketAddress> ChooseJoinerBindAddress(const JoinOptions& options, uint16
 
 Result<SeedQuery> BuildSeedQuery(const JoinOptions& options, bool uses_seed_port,
                                  const std::filesystem::path& key_file) {
-  SeedQuery query{.request = {.needs_id = true, .address = options.address},
-                  .max_address_count = kMaxAskedSeedCount,
-                  .timeout = kJoinTimeout};
+  SeedQuery query{.address = options.address};
+  std::vector<Endpoint> seeds;
   for (const auto text : absl::StrSplit(options.seeds, ',')) {
     const Result<Endpoint> endpoint = ParseEndpoint({text.data(), text.size()});
     if (!endpoint) {
       return MakeError(ErrorCode::kInvalidArgument, "the seed's {}", endpoint.error().message);
     }
-    query.seeds.push_back(*endpoint);
+    seeds.push_back(*endpoint);
   }
-  return ChooseJoinerBindAddress(options, uses_seed_port ? query.seeds.front().port : 0)
+  return ChooseJoinerBindAddress(options, uses_seed_port ? seeds.front().port : 0)
       .and_then([&](const SocketAddress& address) {
         query.bind_address = address;
         return LoadKeyFile(key_file);
       })
       .map([&](Keyring keyring) {
         query.keyring = std::move(keyring);
+        query.seeds =
+            std::make_shared<SeedAddresses>(std::move(seeds), query.bind_address.GetFamily());
         return std::move(query);
       });
 }
@@ -84,18 +84,22 @@ Result<SeedQuery> BuildSeedQuery(const JoinOptions& options, bool uses_seed_port
 // Succeeds if a seed has offered an id, or if this host may start the cluster.
 Result<> CheckSeedResult(const JoinOptions& options, const std::filesystem::path& key_file,
                          const SeedQueryResult& result) {
-  if (!result.responses.empty()) {
-    if (result.responses.front().message.offered_id != kUnknownHost) return {};
+  if (result.response) {
+    if (result.response->message.offered_id != kUnknownHost) return {};
     return MakeError(ErrorCode::kResourceExhausted, "the seed {:?} has no free host id",
                      options.seeds);
   }
   if (result.refusing_address) {
     return MakeError(ErrorCode::kPermissionDenied,
-                     "the seed {:?} at {} does not accept the active key in {:?}; copy the "
+                     "the seed {:?} at {} has another active key than {:?}; copy the "
                      "cluster's key file there",
                      options.seeds, FormatAddress(*result.refusing_address), key_file.string());
   }
-  if (result.own_address) return {};
+  if (result.own_seed) return {};
+  if (result.asked_addresses.empty()) {
+    return MakeError(ErrorCode::kUnavailable, "cannot resolve the seed {:?} within {} s",
+                     options.seeds, kJoinTimeout / std::chrono::seconds(1));
+  }
   std::vector<std::string> addresses;
   for (const SocketAddress& address : result.asked_addresses)
     addresses.push_back(FormatAddress(address));
@@ -104,11 +108,26 @@ Result<> CheckSeedResult(const JoinOptions& options, const std::filesystem::path
         fmt::format("{} more", addresses.size() - kMaxReportedSeedCount);
     addresses.resize(kMaxReportedSeedCount + 1);
   }
-  return MakeError(ErrorCode::kUnavailable,
-                   "the seed {:?} has not responded at {} within {} s; a node of release 0.7.0 or "
-                   "later must run there. To start a new cluster, bind the seed's address, not {}",
-                   options.seeds, fmt::join(addresses, ", "),
-                   kJoinTimeout / std::chrono::seconds(1), FormatAddress(result.bound_address));
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "the seed {:?} has not responded at {} within {} s{}; a node of release 0.7.0 or "
+      "later must run there. To start a new cluster, bind the seed's address, not {}",
+      options.seeds, fmt::join(addresses, ", "), kJoinTimeout / std::chrono::seconds(1),
+      result.send_error == 0
+          ? ""
+          : fmt::format(" (a send has failed: {})", std::strerror(result.send_error)),
+      FormatAddress(result.bound_address));
+}
+
+// Many machines map their own name to a loopback address, which other machines cannot use.
+std::string ChoosePublishedAddress(const SeedQueryResult& result) {
+  if (!result.own_seed) return result.response->message.source_address;
+  const auto& [address, name] = *result.own_seed;
+  if (!address.IsLoopback() || name.empty() || result.bound_address.IsLoopback())
+    return FormatAddress(address);
+  return result.response && !result.response->address.IsLoopback()
+             ? result.response->message.source_address
+             : name;
 }
 
 }  // namespace
@@ -130,23 +149,32 @@ Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_por
     return tl::unexpected(checked.error());
 
   Result<ClusterConfig> config;
-  if (host->address.empty()) host->address = result->own_address.value_or("");
-  if (result->responses.empty()) {
+  if (host->address.empty()) host->address = ChoosePublishedAddress(*result);
+  if (!result->response) {
     host->id = ComputeJoinerId(host->address, 0);
     // The first host's rate is the default of the others.
     if (host->link_mbps != 0) config->link_mbps = host->link_mbps;
   } else {
-    const JoinResponse& response = result->responses.front().message;
+    const JoinResponse& response = result->response->message;
     host->id = response.offered_id;
-    if (host->address.empty()) host->address = response.source_address;
     config = ParseJoinerSettings(response.settings);
     if (!config) return tl::unexpected(config.error());
   }
   host->bind_address = FormatAddress(result->bound_address);
   config->key_file = key_file;
   config->joiner = std::move(*host);
-  return JoinedCluster{std::move(*config), std::move(*query), std::move(result->responses),
-                       result->own_address.has_value()};
+  return JoinedCluster{std::move(*config), std::move(*query), std::move(result->response),
+                       result->own_seed.has_value()};
+}
+
+std::string DeriveJoinerName(std::string machine_name) {
+  for (char& character : machine_name) {
+    if (!absl::ascii_isalnum(character) && character != '.' && character != '_') character = '-';
+  }
+  std::string name;
+  return schema::ReadValue(toml::value(machine_name), name, schema::HostName{})
+             ? name
+             : "host-" + machine_name;
 }
 
 std::string FormatJoinerSettings(ClusterConfig config, size_t max_size) {

@@ -8,9 +8,9 @@
 namespace coflow {
 
 struct JoinedCluster {
-  ClusterConfig config;             // It has `joiner`, and no hosts.
-  SeedQuery query;                  // That found the seeds.
-  std::vector<SeedResponse> seeds;  // Empty if this host has started the cluster.
+  ClusterConfig config;              // It has `joiner`, and no hosts.
+  SeedQuery query;                   // That found the seeds.
+  std::optional<SeedResponse> seed;  // Absent if this host has started the cluster.
   bool is_seed = false;
 };
 
@@ -18,6 +18,9 @@ struct JoinedCluster {
 // in `options`, the host binds that of the first seed if `uses_seed_port`, and else a free one.
 // `boot_id` must be random, and used for nothing else.
 Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_port, BootId boot_id);
+
+// The name that a joiner publishes by default: `machine_name`, changed as far as a name requires.
+std::string DeriveJoinerName(std::string machine_name);
 
 // The settings of `config` that joiners inherit, in the syntax of the cluster file. Users are left
 // out while the text exceeds `max_size`.

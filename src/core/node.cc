@@ -65,7 +65,9 @@ struct Node::Impl {
         [&](const PortProbeFrame& frame) { peers.HandlePortProbe(peer, frame); },
         [&](const ShutdownFrame& /*frame*/) {
           has_stored_input = true;
-          if (peers.HandleShutdown(peer)) gathers.HandleShutdown(peer);
+          if (!peers.HandleShutdown(peer)) return;
+          directory.HandleShutdown(peer);
+          gathers.HandleShutdown(peer);
         },
         [&](const ThresholdFrame& frame) { ports.GetShedder().HandleThreshold(peer, frame); },
         [&](const QueueProbeFrame& frame) { ports.HandleQueueProbe(peer, frame); },
@@ -282,6 +284,14 @@ std::optional<HostId> Node::OfferId(Time now, std::string_view address, uint64_t
 }
 
 std::vector<HostId> Node::ListContacts() const { return impl_->directory.ListContacts(); }
+
+bool Node::HasLiveRecord(HostId host) const { return impl_->directory.HasLiveRecord(host); }
+
+Time Node::GetDirectoryLoadDeadline() const { return impl_->directory.GetLoadDeadline(); }
+
+bool Node::IsServicePublished(std::string_view service) const {
+  return impl_->directory.IsPublished(service);
+}
 
 DirectoryPage Node::ListDirectory(HostId cursor) const {
   return impl_->directory.ListHosts(cursor);

@@ -66,6 +66,11 @@ class Node {
   std::optional<HostId> OfferId(Time now, std::string_view address, uint64_t first_attempt);
   // A few hosts that are probably running, as the seeds of the node that replaces this one.
   [[nodiscard]] std::vector<HostId> ListContacts() const;
+  [[nodiscard]] bool HasLiveRecord(HostId host) const;
+  // Until this time, readers of the directory should wait for its load.
+  [[nodiscard]] Time GetDirectoryLoadDeadline() const;
+  // Whether the other hosts very probably find the shards of `service` here.
+  [[nodiscard]] bool IsServicePublished(std::string_view service) const;
   // The first page has the cursor 0.
   [[nodiscard]] DirectoryPage ListDirectory(HostId cursor) const;
   // While draining, Open fails with kUnavailable, and new inbound coflows and calls are refused.

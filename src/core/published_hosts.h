@@ -14,6 +14,7 @@ struct PublishedHost {
   float link_mbps = 0;
   uint32_t rack_hash = 0;  // 0 without a label, as is the next.
   uint32_t zone_hash = 0;
+  bool is_stopping = false;
 };
 
 class PublishedHosts {

@@ -2,9 +2,11 @@
 
 #include <arpa/inet.h>
 #include <netdb.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <charconv>
 #include <cstring>
 
@@ -127,6 +129,16 @@ Result<SocketAddress> ResolveInFamily(const Endpoint& endpoint, int family) {
 
 Result<std::vector<SocketAddress>> ResolveAllInFamily(const Endpoint& endpoint, int family) {
   return LookUpName(endpoint, family, AI_V4MAPPED | AI_ALL);
+}
+
+bool IsLocalAddress(const SocketAddress& address) {
+  const int descriptor = socket(address.GetFamily(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return true;
+  const SocketAddress any_port = address.WithPort(0);
+  const bool is_local =
+      bind(descriptor, any_port.GetSockaddr(), any_port.GetSize()) == 0 || errno != EADDRNOTAVAIL;
+  close(descriptor);
+  return is_local;
 }
 
 std::string FormatAddress(const SocketAddress& address) {

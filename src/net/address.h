@@ -68,6 +68,9 @@ inline Result<SocketAddress> ResolveEndpoint(const Endpoint& endpoint) {
   return ResolveInFamily(endpoint, AF_INET);
 }
 
+// Whether this machine has the IP address. True if that cannot be tested.
+bool IsLocalAddress(const SocketAddress& address);
+
 std::string FormatAddress(const SocketAddress& address);
 
 }  // namespace coflow

@@ -14,6 +14,8 @@ constexpr size_t kBufferBytes = DatagramReceiver::kMaxMessageBytes + 64;
 constexpr Duration kVersionWarningInterval = std::chrono::seconds(60);
 constexpr Duration kKeyEvictionInterval = std::chrono::minutes(5);
 constexpr size_t kLargeMessageCount = 3;
+// With its envelope and an IPv6 address, but without settings.
+constexpr size_t kMaxJoinResponseBytes = 128;
 
 template <typename T>
 T ReadControl(const cmsghdr* control) {
@@ -60,6 +62,7 @@ void DatagramReceiver::ApplyPendingConfig() {
   opener_.SetHost(pending_config_->host);
   opener_.Configure(pending_config_->keyring, pending_config_->is_member,
                     pending_config_->first_joiner_id);
+  accepts_join_responses_ = pending_config_->first_joiner_id == 0;
   pending_config_.reset();
 }
 
@@ -86,6 +89,22 @@ bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler) {
   byte_count_.Add(byte_count);
   load_.Record(now, count, byte_count);
   return static_cast<size_t>(count) < max_count;
+}
+
+// Only its destination, which is not sent, tells a JoinResponse from the seed's other datagrams.
+std::optional<OpenedEnvelope> DatagramReceiver::OpenDatagram(MutableBytes datagram,
+                                                             bool& is_join_response) {
+  is_join_response = false;
+  if (!accepts_join_responses_ || datagram.size() > kMaxJoinResponseBytes)
+    return opener_.Open(datagram);
+  std::array<std::byte, kMaxJoinResponseBytes> sealed_bytes;
+  std::ranges::copy(datagram, sealed_bytes.begin());
+  std::optional<OpenedEnvelope> envelope = opener_.Open(datagram);
+  if (envelope) return envelope;
+  std::copy_n(sealed_bytes.begin(), datagram.size(), datagram.begin());
+  envelope = opener_.Open(datagram, /*is_join_response=*/true);
+  is_join_response = envelope.has_value();
+  return envelope;
 }
 
 void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler) {
@@ -117,7 +136,7 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     const MutableBytes segment = bytes.first(std::min(segment_bytes, bytes.size()));
     bytes = bytes.subspan(segment.size());
     datagram_count_.Add(1);
-    std::optional<OpenedEnvelope> envelope = opener_.Open(segment);
+    std::optional<OpenedEnvelope> envelope = OpenDatagram(segment, datagram.is_join_response);
     if (!envelope) {
       RecordUnauthenticated(segment, datagram.source, now);
       if (!ClaimsJoinRequest(segment)) continue;
@@ -127,7 +146,8 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     datagram.boot_id = envelope->boot_id;
     datagram.sequence = envelope->counter;
     datagram.plaintext = envelope->plaintext;
-    merges_replies_ ? merger_.AddDatagram(datagram, handler) : handler(datagram);
+    merges_replies_ && !datagram.is_join_response ? merger_.AddDatagram(datagram, handler)
+                                                  : handler(datagram);
   } while (!bytes.empty());
 }
 

@@ -52,11 +52,13 @@ class DatagramReceiver {
   void ResetMessage(size_t index);
   void ApplyPendingConfig();
   void RecordUnauthenticated(Bytes datagram, const SocketAddress& source, Time now);
+  std::optional<OpenedEnvelope> OpenDatagram(MutableBytes datagram, bool& is_join_response);
   void OpenMessage(size_t index, Time now, Link::Handler handler);
 
   const UdpSocket& socket_;
   const int descriptor_;
   const bool merges_replies_;
+  bool accepts_join_responses_ = false;
   EnvelopeOpener opener_{kUnknownHost};
   LoadMeter load_{std::chrono::microseconds(1)};
   std::unique_ptr<std::byte[]> buffers_;

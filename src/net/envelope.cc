@@ -103,7 +103,8 @@ std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram) {
   if (datagram.size() < kEnvelopeBytes) return std::nullopt;
   const Origin origin = ReadOrigin(datagram);
   return EnvelopeClaim{static_cast<uint8_t>(origin.version_and_key_id >> 4), origin.host,
-                       origin.boot_id};
+                       origin.boot_id,
+                       static_cast<uint8_t>(origin.version_and_key_id % kKeyIdCount)};
 }
 
 void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member,
@@ -125,7 +126,7 @@ void EnvelopeOpener::EvictIdleKeys() {
   }
 }
 
-std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram) {
+std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, bool is_join_response) {
   if (datagram.size() < kEnvelopeBytes) return std::nullopt;
   const Origin origin = ReadOrigin(datagram);
   uint64_t counter = 0;
@@ -154,7 +155,7 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram) {
   }
   GcmKey& key = is_cached ? *peer->key : *candidate_key_;
   const MutableBytes body = GetBody(datagram);
-  const HostId destination = host == kUnknownHost ? kUnknownHost : host_;
+  const HostId destination = host == kUnknownHost || is_join_response ? kUnknownHost : host_;
   if (!key.Decrypt(MakeNonce(datagram, destination), body, body.data(),
                    datagram.last<kGcmTagBytes>())) {
     return std::nullopt;

@@ -57,6 +57,7 @@ struct EnvelopeClaim {
   uint8_t version = 0;
   HostId host = kUnknownHost;
   BootId boot_id = 0;
+  uint8_t key_id = 0;
 };
 std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram);
 
@@ -79,8 +80,9 @@ class EnvelopeOpener {
   void SetHost(HostId host) { host_ = host; }
   // Frees the keys of the joiners that have sent nothing since the previous call.
   void EvictIdleKeys();
-  // Decrypts in place. After a failure the bytes of `datagram` are unspecified.
-  std::optional<OpenedEnvelope> Open(MutableBytes datagram);
+  // Decrypts in place. After a failure the bytes of `datagram` are unspecified. A JoinResponse is
+  // sealed for kUnknownHost, and not for this host.
+  std::optional<OpenedEnvelope> Open(MutableBytes datagram, bool is_join_response = false);
 
   [[nodiscard]] bool IsMember(HostId host) const {
     return host < peers_.size() && peers_[host].is_member;

@@ -106,6 +106,7 @@ struct LinkOptions {
 struct ReceivedDatagram {
   HostId peer = kUnknownHost;
   uint8_t dscp = 0;
+  bool is_join_response = false;  // The plaintext is a JoinResponse, which only a joiner accepts.
   SocketAddress source;
   BootId boot_id = 0;
   uint64_t sequence = 0;
@@ -147,6 +148,8 @@ class Link {
   // As in Environment.
   virtual MutableBytes ReserveDatagram() = 0;
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
+  // Sends a JoinRequest at once, from the link's own port. An error is as a loss.
+  virtual void SendSealedDatagram(const SocketAddress& address, Bytes datagram) = 0;
   [[nodiscard]] virtual bool HasQueuedDatagrams(uint8_t /*queue*/) const { return false; }
   virtual void AdoptSourceAddress(HostId peer) = 0;
   virtual void RestoreConfiguredAddress(HostId peer) = 0;

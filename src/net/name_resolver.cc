@@ -33,16 +33,20 @@ struct NameResolver::State {
       if (found == names.end()) continue;
       const Endpoint endpoint = found->second.endpoint;
       lock.unlock();
-      const Result<SocketAddress> address = ResolveInFamily(endpoint, family);
+      const Result<std::vector<SocketAddress>> result =
+          finds_all_addresses ? ResolveAllInFamily(endpoint, family)
+                              : ResolveInFamily(endpoint, family).map([](SocketAddress address) {
+                                  return std::vector{address};
+                                });
       lock.lock();
       found = names.find(host);
       if (found == names.end() || found->second.endpoint != endpoint) continue;
       found->second.next_lookup_time = Clock::now() + kMinLookupInterval;
-      if (address) {
-        addresses[host] = *address;
+      if (result) {
+        addresses[host] = *result;
         has_addresses = true;
       } else {
-        LogWarning(address.error().message);
+        LogWarning(result.error().message);
       }
     }
     --thread_count;
@@ -56,20 +60,23 @@ struct NameResolver::State {
   }
 
   int family = AF_INET;
+  bool finds_all_addresses = false;
   std::atomic<bool> has_addresses = false;
   std::mutex mutex;
   std::condition_variable thread_exit;
   std::map<HostId, Name> names;
   std::deque<HostId> queue;
-  std::map<HostId, SocketAddress> addresses;
+  std::map<HostId, std::vector<SocketAddress>> addresses;
   size_t thread_count = 0;
   std::function<void(std::string_view)> log_warning;
   Time next_warning_time;
 };
 
 NameResolver::NameResolver(const std::map<HostId, Endpoint>& names, int family,
-                           std::function<void(std::string_view)> log_warning)
+                           std::function<void(std::string_view)> log_warning,
+                           bool finds_all_addresses)
     : state_(std::make_shared<State>()) {
+  state_->finds_all_addresses = finds_all_addresses;
   state_->family = family;
   state_->log_warning = std::move(log_warning);
   for (const auto& [host, endpoint] : names) state_->names[host].endpoint = endpoint;
@@ -110,12 +117,18 @@ void NameResolver::Refresh(HostId host) {
   state_->queue.push_back(host);
 }
 
-void NameResolver::WaitUntilIdle(Duration timeout) {
+bool NameResolver::WaitUntilIdle(Duration timeout) {
   std::unique_lock lock(state_->mutex);
-  state_->thread_exit.wait_for(lock, timeout, [&] { return state_->thread_count == 0; });
+  return state_->thread_exit.wait_for(lock, timeout, [&] { return state_->thread_count == 0; });
 }
 
 std::map<HostId, SocketAddress> NameResolver::TakeAddresses() {
+  std::map<HostId, SocketAddress> addresses;
+  for (const auto& [host, list] : TakeAddressLists()) addresses[host] = list.front();
+  return addresses;
+}
+
+std::map<HostId, std::vector<SocketAddress>> NameResolver::TakeAddressLists() {
   if (!state_->has_addresses) return {};
   const std::lock_guard lock(state_->mutex);
   state_->has_addresses = false;

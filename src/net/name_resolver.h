@@ -16,7 +16,7 @@ class NameResolver {
   // Starts to look up every name in `family`. `log_warning` runs on another thread, and never after
   // the destructor.
   NameResolver(const std::map<HostId, Endpoint>& names, int family,
-               std::function<void(std::string_view)> log_warning);
+               std::function<void(std::string_view)> log_warning, bool finds_all_addresses = false);
   NameResolver(const NameResolver&) = delete;
   NameResolver& operator=(const NameResolver&) = delete;
   // Does not wait: getaddrinfo cannot be cancelled, so running look-ups finish on their own.
@@ -26,9 +26,12 @@ class NameResolver {
   void SetName(HostId host, const std::optional<Endpoint>& name);
   // Looks up the name of `host` again, unless it has none or was looked up in the last seconds.
   void Refresh(HostId host);
-  void WaitUntilIdle(Duration timeout);
+  // Returns false if a look-up still runs after `timeout`.
+  bool WaitUntilIdle(Duration timeout);
   // The successful look-ups since the last call.
   std::map<HostId, SocketAddress> TakeAddresses();
+  // The same with all addresses of each name, if the resolver `finds_all_addresses`.
+  std::map<HostId, std::vector<SocketAddress>> TakeAddressLists();
 
  private:
   struct State;

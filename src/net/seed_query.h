@@ -1,21 +1,25 @@
-// Sends JoinRequests to the hosts behind a seed's address, from a socket of its own.
+// The first JoinRequests of a host, which precede its link: the responses have that link's
+// settings.
 #pragma once
 
-#include "net/address.h"
-#include "net/keyring.h"
+#include "net/envelope.h"
+#include "net/seed_addresses.h"
 #include "wire/join_messages.h"
 
 namespace coflow {
 
+// For how long the response to a JoinRequest is awaited.
+inline constexpr Duration kJoinTimeout = std::chrono::seconds(3);
+// Of all the addresses of the seeds, this many random ones are asked first, and this many at most.
+inline constexpr size_t kFirstRoundSeedCount = 8;
+inline constexpr size_t kMaxAskedSeedCount = 512;
+
 struct SeedQuery {
-  std::vector<Endpoint> seeds;
+  std::shared_ptr<SeedAddresses> seeds;
   Keyring keyring;
   BootId boot_id = 0;  // Random, and used for nothing else: it selects the key of the requests.
   SocketAddress bind_address;
-  JoinRequest request;  // Without its nonce.
-  // Of all the addresses of `seeds`, this many random ones are asked.
-  size_t max_address_count = 1;
-  Duration timeout{};
+  std::string address;  // See JoinRequest.
 };
 
 struct SeedResponse {
@@ -28,14 +32,17 @@ struct SeedResponse {
 struct SeedQueryResult {
   SocketAddress bound_address;
   std::vector<SocketAddress> asked_addresses;
-  std::vector<SeedResponse> responses;
-  std::optional<SocketAddress> refusing_address;  // Its host has another key.
-  // "host:port" of a seed that is this query's own socket.
-  std::optional<std::string> own_address;
+  std::optional<SeedResponse> response;
+  std::optional<SocketAddress> refusing_address;  // Its host has another active key.
+  std::optional<SeedAddress> own_seed;            // That is this query's own socket.
+  int send_error = 0;                             // The last `errno`.
 };
 
-// Blocks on the resolver, and then until `timeout`. With `request.needs_id` it ends at the first
-// response, and sooner if this host is a seed itself. Fails if no name resolves.
+// Blocks until the first response or kJoinTimeout, and less if this host is a seed itself. Fails if
+// the look-ups of all names fail.
 Result<SeedQueryResult> QuerySeeds(const SeedQuery& query);
+
+// `sealer` has the host id kUnknownHost. The result is empty if its counters are exhausted.
+std::vector<std::byte> SealJoinRequest(EnvelopeSealer& sealer, const JoinRequest& request);
 
 }  // namespace coflow

@@ -20,6 +20,9 @@ class ShapedLink final : public Link {
   void Receive(Time now, Time end_time, bool is_readable, Handler handler) override;
   MutableBytes ReserveDatagram() override { return reserved_; }
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
+  void SendSealedDatagram(const SocketAddress& address, Bytes datagram) override {
+    link_->SendSealedDatagram(address, datagram);
+  }
   [[nodiscard]] bool HasQueuedDatagrams(uint8_t queue) const override {
     return egress_.HasWaitingIn(queue);
   }

@@ -228,6 +228,12 @@ void UdpLink::SendCopy(const Route& route, Bytes plaintext, std::optional<uint32
   batch_.Commit(route, plaintext.size(), corrupted_bit);
 }
 
+// The send sockets may belong to an I/O thread, so it uses the receive socket.
+void UdpLink::SendSealedDatagram(const SocketAddress& address, Bytes datagram) {
+  sendto(socket_->GetDescriptor(), datagram.data(), datagram.size(), MSG_DONTWAIT,
+         address.GetSockaddr(), address.GetSize());
+}
+
 void UdpLink::AdoptSourceAddress(HostId peer) { GetAddress(peer).current = source_address_; }
 
 void UdpLink::RestoreConfiguredAddress(HostId peer) {
@@ -291,6 +297,11 @@ void UdpLink::SetConfiguredAddress(PeerAddress& address,
 // A handshake that precedes the peer's first record has shown an address that works.
 void UdpLink::SetLearnedAddress(HostId peer, const SocketAddress& configured) {
   PeerAddress& address = learned_addresses_[peer];
+  // A peer on another machine has published an address that is valid only there.
+  if (configured.IsLoopback() && !address.configured && address.current.GetPort() != 0 &&
+      !address.current.IsLoopback()) {
+    return;
+  }
   if (!address.configured && address.current.GetPort() != 0) address.configured = configured;
   SetConfiguredAddress(address, configured);
 }

@@ -18,6 +18,7 @@ class UdpLink final : public Link {
   void Receive(Time now, Time end_time, bool is_readable, Handler handler) override;
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
+  void SendSealedDatagram(const SocketAddress& address, Bytes datagram) override;
   void AdoptSourceAddress(HostId peer) override;
   void RestoreConfiguredAddress(HostId peer) override;
   [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override;

@@ -93,8 +93,13 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   }
 
   std::vector<HostInfo> ListHosts() override {
-    const NodeLock lock(*this);
-    return runtime_ ? runtime_->ListHosts() : std::vector<HostInfo>();
+    for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
+      const NodeLock lock(*this);
+      if (!runtime_) return {};
+      // A callback's thread may be the one that loads the directory.
+      if (!runtime_->IsHostListLoading() || EventDispatcher::IsInCallback())
+        return runtime_->ListHosts();
+    }
   }
 
   void Stop(Time drain_deadline) override {

@@ -32,8 +32,9 @@ struct MetricsSnapshot {
   std::optional<std::string> health_problem;  // Why the host cannot take new coflows.
   IterationMeter iterations;
   std::vector<ServiceReport> services;
-  bool has_pending_repairs = false;  // unrepaired_flows or lagging_witnesses is not 0.
-  std::string health_notes;          // Follows "ok" or the problem.
+  bool has_pending_repairs = false;               // unrepaired_flows or lagging_witnesses is not 0.
+  std::string health_notes;                       // Follows "ok" or the problem.
+  std::vector<std::string> unpublished_services;  // The other hosts may not know them yet.
 };
 
 // The metrics of one service, in the section "service".

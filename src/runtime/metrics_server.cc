@@ -43,10 +43,12 @@ std::string DescribeStuckServices(const std::vector<ServiceReport>& services) {
   return text;
 }
 
-std::optional<std::string> FindServiceProblem(const std::vector<ServiceReport>& services,
+std::optional<std::string> FindServiceProblem(const MetricsSnapshot& snapshot,
                                               std::string_view name) {
+  if (std::ranges::count(snapshot.unpublished_services, name) > 0)
+    return "the other hosts do not know the service's shards yet";
   bool is_served = false;
-  for (const ServiceReport& service : services) {
+  for (const ServiceReport& service : snapshot.services) {
     if (service.name != name || service.worker_count == 0) continue;
     if (service.stuck_worker_count >= service.worker_count) return "the service is stuck";
     is_served = true;
@@ -79,7 +81,7 @@ std::string BuildHttpResponse(const std::string& header, const MetricsSource& so
   std::optional<std::string> problem =
       snapshot ? snapshot->health_problem : "the event loop does not answer";
   if (snapshot && !problem && path.starts_with(kServicePrefix))
-    problem = FindServiceProblem(snapshot->services, path.substr(kServicePrefix.size()));
+    problem = FindServiceProblem(*snapshot, path.substr(kServicePrefix.size()));
   return FormatHttpResponse(
       problem ? "503 Service Unavailable" : "200 OK",
       problem.value_or("ok") +

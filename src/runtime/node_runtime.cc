@@ -180,7 +180,7 @@ Result<> NodeRuntime::StartNode() {
   now_ = Clock::now();
   node_.emplace(std::move(*node_options), static_cast<Environment&>(*this), store_.get(), *policy_,
                 now_);
-  ReportSeed();
+  if (const auto seed = std::exchange(first_seed_, std::nullopt)) ReportSeed(*seed);
   if (auto failure = store_ ? store_->GetDiskFailure() : std::nullopt)
     return tl::unexpected(std::move(*failure));
   return {};
@@ -249,6 +249,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         // The first datagram has waited longest.
         if (socket_delay_ == Duration::zero()) lateness_.RecordEvent(datagram.arrival, now_);
         if (datagram.peer == kUnknownHost) return HandleJoinRequest(datagram);
+        if (datagram.is_join_response) return HandleJoinResponse(datagram);
         const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence,
                                     datagram.datagram_count};
         if (Prober::IsProbe(datagram.plaintext)) {
@@ -286,8 +287,8 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   const Duration busy_time = end_time - start_time;
   node_->NoteBusyTime(busy_time + link_->TakeExcessBusyTime(busy_time));
   iterations_.RecordIteration(busy_time);
-  const Time timeout =
-      std::min({node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(), CheckDisk()});
+  const Time timeout = std::min(
+      {node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(), CheckDisk(), CheckSeeds()});
   // A disconnection is an input, which a Poll must follow.
   if (timeout <= end_time || clients_->GetConnectionCount() != connection_count)
     return tasks_.Wake();

@@ -73,6 +73,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   // `replies` must be empty.
   void TakeLocalReplies(std::vector<ipc::ReplyMessage>& replies) { replies.swap(local_replies_); }
   [[nodiscard]] std::vector<HostInfo> ListHosts() const;
+  // Whether a caller of ListHosts should wait, because a joiner still loads its directory.
+  [[nodiscard]] bool IsHostListLoading() const;
 
   // See base/working_set.h.
   void ListHotState(CacheLineList& list) const;
@@ -173,10 +175,17 @@ class NodeRuntime final : private Environment, private RequestHandler {
 
   // node_runtime_join.cc
   Result<> JoinThroughSeed();
-  // Tells the link and the node of `last_seed_`.
-  void ReportSeed();
+  // Tells the link and the node of `seed`.
+  void ReportSeed(const SeedResponse& seed);
+  // Returns when to call it again at the latest.
+  Time CheckSeeds();
+  // Returns true if it will call `send_listing` once IsHostListLoading is false.
+  bool TryDeferHostListing(std::function<void()> send_listing);
+  void HandleJoinResponse(const ReceivedDatagram& datagram);
   void PrepareJoinResponses();
+  void SendJoinResponse(Bytes plaintext);
   void HandleJoinRequest(const ReceivedDatagram& datagram);
+  void ScheduleIdChange();
   Result<> TakeAnotherId();
   // Those of the cluster file, or on a joiner those of the directory.
   [[nodiscard]] size_t CountHosts() const;
@@ -227,8 +236,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
   OutcomeStatistics outcome_statistics_;
   OutcomeHistory outcome_history_;
   LatenessMeter lateness_;
-  std::optional<SeedResponse> last_seed_;
-  std::string joiner_settings_;
+  std::optional<SeedResponse> first_seed_;    // Of the next node that starts.
+  std::vector<std::string> joiner_settings_;  // For decreasing MTUs.
+  std::vector<std::function<void()>> deferred_host_listings_;
   Time next_join_refusal_time_;
 
   // Members are destroyed in reverse: each after those that use it.
@@ -243,6 +253,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   StoreHealthLogger store_health_;
   bool has_logged_recovery_need_ = false;
   Time disk_check_time_;
+  Time seed_check_time_ = kNever;
   std::unique_ptr<Link> link_;
   Prober prober_;
   std::unique_ptr<StampLogWriter> stamp_log_;
@@ -252,7 +263,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   std::optional<Node> node_;
   std::optional<ClientServer> clients_;
   std::shared_ptr<void> metrics_server_;
-  std::optional<SeedMonitor> seed_monitor_;  // Only on a joiner.
+  std::unique_ptr<SeedMonitor> seed_monitor_;  // Only on a joiner.
 
   std::future<void> reload_;  // Valid while a reload runs.
   std::vector<RequestHandle> running_reload_requesters_;

@@ -32,6 +32,11 @@ void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCo
                           geteuid(), uid));
   }
   if (command == AdminCommand::kReload) return RequestReload(handle);
+  if (command == AdminCommand::kListHosts && TryDeferHostListing([=, this] {
+        HandleAdminRequest(handle, uid, command, arguments_json);
+      })) {
+    return;
+  }
   const AdminReplyCallback reply = [this, handle](Result<std::string> result) {
     if (clients_) clients_->SendAdminReply(handle, std::move(result));
   };
@@ -254,10 +259,16 @@ Result<> NodeRuntime::StartMetrics() {
           is_draining_ ? "the host is draining" : GetStoreProblem();
       if (!problem) problem = FindHistoryProblem(node_->GetHistoryStatus());
       if (const auto error = node_->GetFencingError()) problem = error->message;
+      std::vector<ServiceReport> services = node_->ListServices();
+      std::vector<std::string> unpublished_services;
+      for (const ServiceReport& service : services) {
+        if (service.shard_count > 0 && !node_->IsServicePublished(service.name))
+          unpublished_services.push_back(service.name);
+      }
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(), std::move(problem),
-                          iterations_, node_->ListServices(),
+                          iterations_, std::move(services),
                           node.unrepaired_flows + node.lagging_witnesses > 0,
-                          DescribePendingDecisions(node)});
+                          DescribePendingDecisions(node), std::move(unpublished_services)});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
     return is_ready ? std::optional(future.get()) : std::nullopt;

@@ -13,6 +13,12 @@ namespace {
 // Anybody can cause a refusal, so they are limited.
 constexpr Duration kJoinRefusalInterval = std::chrono::milliseconds(1);
 constexpr size_t kJoinResponseOverheadBytes = 80;
+// Only the responses to a joiner's later requests are followed by copies with fewer users.
+constexpr uint64_t kFullJoinResponseCount = 2;
+constexpr size_t kIpv6MinPlaintextBytes = 1280 - 20 - kIpUdpBytes - kEnvelopeBytes;
+constexpr size_t kMinPlaintextBytes = kMinMtu - kIpUdpBytes - kEnvelopeBytes;
+constexpr Duration kHostListPollInterval = std::chrono::milliseconds(2);
+constexpr size_t kMaxDeferredListingCount = 4096;
 
 nlohmann::json DescribeHost(const ListedHost& host, absl::FunctionRef<bool(uint32_t)> is_visible) {
   const HostRecord& record = host.record;
@@ -46,61 +52,120 @@ Result<> NodeRuntime::JoinThroughSeed() {
   host_ = *config_.GetEffectiveHost(config_.joiner->id);
   if (!options_.is_embedded && options_.socket_path.empty())
     options_.socket_path = host_.socket_path;
-  if (!joined->seeds.empty()) {
-    last_seed_ = joined->seeds.front();
-  } else if (!options_.is_embedded) {
+  if (!joined->seed && !options_.is_embedded) {
     LogEvent(spdlog::level::info, "new_cluster",
              fmt::format("no other seed of {:?} responds, so this host starts a cluster",
                          options_.join->seeds));
   }
-  seed_monitor_.emplace(std::move(joined->query), joined->is_seed,
-                        [this](const SeedResponse& seed) {
-                          tasks_.Post([this, seed] {
-                            last_seed_ = seed;
-                            ReportSeed();
-                            // Two nodes with one id cannot exchange records, and both may be alone.
-                            if (seed.seed == host_.id && seed.boot_id < boot_id_)
-                              ReportIdConflict(FormatAddress(seed.address));
-                            seed_monitor_->SetHostCount(CountHosts());
-                          });
-                        });
-  return {};
+  first_seed_ = std::move(joined->seed);
+  return GenerateBootId().map([&](BootId boot_id) {
+    seed_monitor_ =
+        std::make_unique<SeedMonitor>(joined->query.seeds, joined->query.keyring, boot_id,
+                                      joined->is_seed, host_.address, Clock::now());
+    seed_check_time_ = seed_monitor_->GetPollTime();
+  });
 }
 
-void NodeRuntime::ReportSeed() {
-  if (!last_seed_ || last_seed_->seed == host_.id) return;
-  link_->SetPeerAddress(last_seed_->seed, FormatAddress(last_seed_->address));
-  now_ = Clock::now();
-  node_->HandleSeed(now_, last_seed_->seed);
+// The queried address can lead to another host each time, so a published one takes precedence.
+void NodeRuntime::ReportSeed(const SeedResponse& seed) {
+  if (seed.seed == host_.id) return;
+  if (!node_->HasLiveRecord(seed.seed))
+    link_->SetPeerAddress(seed.seed, FormatAddress(seed.address));
+  has_only_messages_ = false;
+  node_->HandleSeed(now_, seed.seed);
+}
+
+Time NodeRuntime::CheckSeeds() {
+  if (now_ < seed_check_time_) return seed_check_time_;
+  if (now_ >= seed_monitor_->GetPollTime()) {
+    const NodeMetrics metrics = node_->GetMetrics();
+    seed_monitor_->Poll(now_, *link_, metrics.directory_hosts, metrics.datagrams_received);
+  }
+  if (!IsHostListLoading()) {
+    for (const auto& send_listing : std::exchange(deferred_host_listings_, {})) {
+      send_listing();
+      tasks_.Wake();  // The reply needs a Flush.
+    }
+  }
+  seed_check_time_ =
+      deferred_host_listings_.empty() ? seed_monitor_->GetPollTime() : now_ + kHostListPollInterval;
+  return seed_check_time_;
+}
+
+bool NodeRuntime::TryDeferHostListing(std::function<void()> send_listing) {
+  if (!IsHostListLoading() || deferred_host_listings_.size() == kMaxDeferredListingCount)
+    return false;
+  deferred_host_listings_.push_back(std::move(send_listing));
+  seed_check_time_ = now_;
+  return true;
+}
+
+bool NodeRuntime::IsHostListLoading() const {
+  return config_.joiner && Clock::now() < node_->GetDirectoryLoadDeadline();
+}
+
+void NodeRuntime::HandleJoinResponse(const ReceivedDatagram& datagram) {
+  const std::optional<SeedResponse> seed = seed_monitor_->HandleResponse(datagram);
+  if (!seed || seed->boot_id == boot_id_) return;
+  // Two nodes with one id cannot exchange records, and both may be alone.
+  if (seed->seed == host_.id && seed->boot_id < boot_id_)
+    return ReportIdConflict(FormatAddress(seed->address));
+  // Seeds on different networks see different addresses, so a difference alone proves nothing.
+  const std::string& address = seed->message.source_address;
+  if (!seed_monitor_->IsOwnAddressInDoubt() || address == host_.address ||
+      !options_.join->address.empty() || seed->address.IsLoopback() ||
+      !ParseEndpoint(host_.address).map(ParseNumericAddress).value_or(std::nullopt)) {
+    return ReportSeed(*seed);
+  }
+  LogEvent(spdlog::level::warn, "address_changed",
+           fmt::format("this host's address has changed from {} to {}; it takes another id",
+                       host_.address, address));
+  host_.address = config_.joiner->address = address;
+  seed_monitor_->SetOwnAddress(address);
+  first_seed_ = seed;
+  ScheduleIdChange();
 }
 
 void NodeRuntime::PrepareJoinResponses() {
-  joiner_settings_ =
-      FormatJoinerSettings(config_, link_->ReserveDatagram().size() - kJoinResponseOverheadBytes);
+  const size_t max_size = link_->ReserveDatagram().size();
+  for (const size_t size : {max_size, kIpv6MinPlaintextBytes, kMinPlaintextBytes}) {
+    std::string settings =
+        FormatJoinerSettings(config_, std::min(size, max_size) - kJoinResponseOverheadBytes);
+    if (joiner_settings_.empty() || settings != joiner_settings_.back())
+      joiner_settings_.push_back(std::move(settings));
+  }
 }
 
-void NodeRuntime::HandleJoinRequest(const ReceivedDatagram& datagram) {
-  std::vector<std::byte> plaintext;
-  if (datagram.boot_id == 0) {
-    if (now_ < next_join_refusal_time_) return;
-    next_join_refusal_time_ = now_ + kJoinRefusalInterval;
-  } else {
-    const auto request = DecodeJoinMessage<JoinRequest>(datagram.plaintext);
-    if (!request || stop_phase_ != StopPhase::kRunning) return;
-    JoinResponse response{.nonce = request->nonce,
-                          .source_address = FormatAddress(datagram.source.Unmap())};
-    if (request->needs_id) {
-      const std::string& address =
-          request->address.empty() ? response.source_address : request->address;
-      response.offered_id = node_->OfferId(now_, address, 0).value_or(kUnknownHost);
-      response.settings = joiner_settings_;
-    }
-    plaintext = Encode(response);
-  }
+void NodeRuntime::SendJoinResponse(Bytes plaintext) {
   const MutableBytes space = link_->ReserveDatagram();
   if (plaintext.size() > space.size()) return;
   CopyBytes(plaintext, space.data());
-  link_->CommitDatagram({.queue = kControlQueue, .to_source_address = true}, plaintext.size());
+  link_->CommitDatagram(
+      {.queue = kControlQueue, .to_source_address = true, .may_be_segmented = false},
+      plaintext.size());
+}
+
+void NodeRuntime::HandleJoinRequest(const ReceivedDatagram& datagram) {
+  if (datagram.boot_id == 0) {
+    if (now_ < next_join_refusal_time_) return;
+    next_join_refusal_time_ = now_ + kJoinRefusalInterval;
+    return SendJoinResponse({});
+  }
+  const auto request = DecodeJoinMessage<JoinRequest>(datagram.plaintext);
+  if (!request || stop_phase_ != StopPhase::kRunning) return;
+  JoinResponse response{.nonce = request->nonce,
+                        .source_address = FormatAddress(datagram.source.Unmap())};
+  if (!request->needs_id) return SendJoinResponse(Encode(response));
+  const std::string& address =
+      request->address.empty() ? response.source_address : request->address;
+  response.offered_id = node_->OfferId(now_, address, 0).value_or(kUnknownHost);
+  // The path may have dropped the earlier responses for their size. The joiner takes the first that
+  // arrives, which is the largest that passes.
+  for (const std::string& settings : joiner_settings_) {
+    response.settings = settings;
+    SendJoinResponse(Encode(response));
+    if (datagram.sequence < kFullJoinResponseCount) break;
+  }
 }
 
 void NodeRuntime::ReportIdConflict(std::string_view address) {
@@ -109,6 +174,10 @@ void NodeRuntime::ReportIdConflict(std::string_view address) {
       fmt::format("{} has id {} too; this host takes another id",
                   address.empty() ? "the cluster file" : fmt::format("the joiner at {:?}", address),
                   host_.id));
+  ScheduleIdChange();
+}
+
+void NodeRuntime::ScheduleIdChange() {
   tasks_.Post([this, boot_id = boot_id_] {
     if (stop_phase_ != StopPhase::kRunning || boot_id != boot_id_) return;
     if (const Result<> result = TakeAnotherId(); !result)

@@ -99,13 +99,14 @@ struct RecordQueryFrame {
 struct RecordPageFrame {
   uint32_t request_id = 0;
   uint32_t frame_count = 0;
-  std::optional<HostId> next_host;  // Absent after the last page.
-  bool is_loaded = false;           // The source's directory is complete.
+  std::optional<HostId> next_host;   // Absent after the last page.
+  bool is_loaded = false;            // The source's directory is complete.
+  bool awaits_silent_hosts = false;  // It is not, and hosts that it has not heard may have records.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(request_id, frame_count, next_host);
-    SerializeFlags(codec, is_loaded);
+    SerializeFlags(codec, is_loaded, awaits_silent_hosts);
   }
 };
 

@@ -48,13 +48,14 @@ struct HostRecord {
   int64_t start_unix_seconds = 0;
   std::vector<ShardRegistration> registrations;
   bool is_joiner = false;
+  bool is_stopping = false;  // The host refuses new calls until its next incarnation.
 
   bool operator==(const HostRecord&) const = default;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(name, address, labels.rack, labels.zone, link_kbps, start_unix_seconds, registrations);
-    SerializeFlags(codec, is_joiner);
+    SerializeFlags(codec, is_joiner, is_stopping);
     codec.Require(link_kbps > 0);
   }
 };

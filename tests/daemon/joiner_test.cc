@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <random>
+#include <thread>
 
 #include "config/joiner_config.h"
 #include "config/key_file.h"
@@ -144,6 +146,77 @@ TEST_F(JoinerTest, SeedsThatStartTogetherWithOneIdFormOneCluster) {
   ServeShard(*second, 1);
   EXPECT_TRUE(WaitUntil([&] { return GatherShards(*first, 2) && GatherShards(*second, 2); }));
   EXPECT_NE(first->GetHostId(), second->GetHostId());
+}
+
+// K1771.
+TEST_F(JoinerTest, ListsAndCallsTheHostsAsSoonAsItHasJoined) {
+  StartCluster(3);
+  for (HostId host = 0; host < 3; ++host) ServeShard(GetClient(host), host);
+  EXPECT_EQ(Join(UseCluster(0)).value()->ListHosts().value().size(), 4);
+  const auto update = Join(UseCluster(0))
+                          .value()
+                          ->Gather({.service = "search", .timeout = 30s, .shards = {{1}, {2}}},
+                                   [](const Reply& /*reply*/) {});
+  EXPECT_EQ(update.value().status, Status::kComplete);
+}
+
+// K1857.
+TEST_F(JoinerTest, SeedWithThePreviousKeyStartsNoSecondCluster) {
+  const std::filesystem::path old_key_file = key_file_;
+  Keyring keyring = LoadKeyFile(key_file_).value();
+  keyring.keys.push_back(GenerateKeyring().keys.front());
+  keyring.active_id = keyring.keys.back().id = keyring.active_id + 1;
+  key_file_ = directory_.GetPath() / "rotated.key";
+  ASSERT_TRUE(IsOk(CreateKeyFile(keyring, key_file_)));
+  const std::string seed = DrawAddress();
+  const auto first = Join(seed, seed).value();
+  key_file_ = old_key_file;
+  const std::string address = DrawAddress();
+  EXPECT_TRUE(HasError(Join(seed + "," + address, address), ErrorCode::kPermissionDenied, seed));
+}
+
+// K1854 and K1855.
+TEST_F(JoinerTest, LaterSeedQueriesUseTheNodesSocketAndAwaitSlowResponses) {
+  const std::string own_address = DrawAddress();
+  const std::string seed_address = DrawAddress();
+  const auto parse = [](const std::string& text) { return ParseBindAddress(text, 0).value(); };
+  const auto joiner = Join(own_address + "," + seed_address, own_address).value();
+  const ipc::Descriptor seed(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(bind(seed.Get(), parse(seed_address).GetSockaddr(), sizeof(sockaddr_in)), 0);
+  const Keyring keyring = LoadKeyFile(key_file_).value();
+  const HostId seed_id = 7;
+  EnvelopeOpener opener(seed_id);
+  opener.Configure(keyring, {}, /*first_joiner_id=*/0);
+  EnvelopeSealer sealer(seed_id, 1, keyring.keys.front());
+  // Once the joiner has accepted a response, it sends to the seed under its own id.
+  for (int count = 0; count < 10; ++count) {
+    pollfd event{seed.Get(), POLLIN};
+    ASSERT_EQ(poll(&event, 1, 30'000), 1);
+    std::vector<std::byte> datagram(2000);
+    SocketAddress source;
+    socklen_t source_size = SocketAddress::kMaxSize;
+    datagram.resize(recvfrom(seed.Get(), datagram.data(), datagram.size(), 0, source.GetSockaddr(),
+                             &source_size));
+    ASSERT_EQ(source.GetPort(), parse(own_address).GetPort());
+    const OpenedEnvelope envelope = opener.Open(datagram).value();
+    if (envelope.peer == joiner->GetHostId()) return;
+    const JoinResponse response{.nonce = DecodeJoinMessage<JoinRequest>(envelope.plaintext)->nonce,
+                                .source_address = own_address};
+    datagram.resize(kEnvelopeHeaderBytes);
+    Encoder{datagram}(response);
+    datagram.resize(datagram.size() + kGcmTagBytes);
+    ASSERT_TRUE(sealer.Seal(kUnknownHost, datagram));
+    std::this_thread::sleep_for(200ms);
+    sendto(seed.Get(), datagram.data(), datagram.size(), 0, source.GetSockaddr(), source_size);
+  }
+  FAIL() << "the joiner has accepted none of the responses";
+}
+
+// K1862.
+TEST(JoinerNameTest, AnyMachineNameGivesAValidName) {
+  EXPECT_EQ(DeriveJoinerName("search-7.east"), "search-7.east");
+  EXPECT_EQ(DeriveJoinerName("204871936650"), "host-204871936650");
+  EXPECT_EQ(DeriveJoinerName("(none)"), "host--none-");
 }
 
 TEST(JoinerSettingsTest, KeepWhatFitsAndIgnoreUnknownKeys) {

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 // What a lead reported of one gather.
 struct ObservedGather {
   std::map<uint32_t, std::string> replies;  // By shard index.
+  std::map<uint32_t, ErrorCode> errors;     // The same.
   std::optional<Status> status;             // Absent until it has ended.
 };
 
@@ -23,7 +24,10 @@ inline ObservedGather SummarizeGather(const Machine::Replies& replies) {
     const auto* progress = std::get_if<GatherProgress>(&reply);
     if (progress == nullptr) continue;
     for (const ShardResult& shard : progress->results) {
-      if (!shard.result) continue;
+      if (!shard.result) {
+        summary.errors[shard.shard_index] = shard.result.error().code;
+        continue;
+      }
       const Bytes bytes = (*MakeResident(*shard.result))->GetResidentBytes();
       summary.replies[shard.shard_index].assign(reinterpret_cast<const char*>(bytes.data()),
                                                 bytes.size());

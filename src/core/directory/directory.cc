@@ -1,16 +1,12 @@
 #include "core/directory/directory.h"
 
+#include "base/error.h"
+
 namespace coflow {
 namespace {
 
-// A starting host takes the cluster's directory for inactive once this many peers have said so; or
-// one peer, after the first of these times; or none, after the second.
-constexpr size_t kSearchPeerCount = 16;
-constexpr Duration kMinSearchTimeout = 200ms;
-constexpr Duration kSearchTimeout = 1s;
-// Hosts that start together would otherwise wait for each other's load.
-constexpr int kMaxLoadAttemptCount = 4;
-constexpr Duration kLoadRetryDelay = 25ms;
+// A pull that merges or has failed shows a division for this long, unless another completes.
+constexpr Duration kDivisionEvidenceLifetime = 5s;
 constexpr size_t kRepeatedDifferenceCount = 4;
 constexpr size_t kDirectoryPageBytes = 32 << 10;
 constexpr BucketSet kAllBuckets = ~BucketSet{0};
@@ -25,72 +21,64 @@ Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& pe
               [this](PullResult result) { HandlePullEnd(result); }),
       monitor_(services, transmitter, peers, rings_, pusher_,
                [this](HostId host) { SuspectHost(host); }) {
-  const NodeOptions& options = services.options;
-  if (options.joiner_link_mbps) {
-    peers.AddCapability(Capability::kJoiner);
-    // The driver reports the seeds before the first Poll.
-    Activate(std::nullopt);
-    load_timer_.Set(services.now);
-  } else if (options.get_verified_boot_id || options.membership->link_mbps.size() == 1) {
-    load_state_ = LoadState::kLoaded;
-  } else {
-    load_timer_.Set(services.now + kSearchTimeout);
-  }
+  if (!services.options.joiner_link_mbps) return;
+  peers.AddCapability(Capability::kJoiner);
+  Activate(std::nullopt);
 }
 
 void Directory::Activate(std::optional<HostId> source) {
   if (source) {
     load_source_ = *source;
-    if (!is_active_ || load_state_ == LoadState::kSearching) {
-      load_state_ = LoadState::kLoading;
-      load_timer_.Set(services_.now);
-    }
+    if (!is_active_) loader_.Restart();
+    loader_.AddSource(*source);
   }
   if (std::exchange(is_active_, true)) return;
   peers_.AddCapability(Capability::kActiveDirectory);
   for (size_t id = 0; id < services_.options.membership->link_mbps.size(); ++id)
     ExpectHost(static_cast<HostId>(id));
   own_record_.Store();
-  if (IsLoaded()) own_record_.StartPublishing();
+  if (IsGossiping()) own_record_.StartPublishing();
   heartbeat_timer_.SetLazily(services_.now + services_.AddJitter(kDigestInterval));
 }
 
-void Directory::ContinueLoad() {
-  if (load_state_ == LoadState::kSearching) return FinishLoad();
-  ++load_attempt_count_;
-  puller_.StartPull(load_source_, kAllBuckets);
-}
-
 void Directory::HandlePullEnd(PullResult result) {
-  if (IsLoaded()) return;
-  if (result == PullResult::kComplete || load_attempt_count_ == kMaxLoadAttemptCount)
-    return FinishLoad();
-  // The records so far name other sources. Without any, only the other seeds are known.
-  if (result == PullResult::kFailed) {
-    load_source_ = rings_.GetHostCount() > 0 ? rings_.GetSuccessor(load_attempt_count_ % kRingCount)
-                                             : table_.GetNextSeed(load_source_);
-  }
-  load_timer_.Set(services_.now + kLoadRetryDelay);
+  const bool has_failed = result == PullResult::kFailed && IsLoaded();
+  divided_end_time_ = has_failed ? services_.now + kDivisionEvidenceLifetime : Time::min();
+  loader_.HandlePullEnd(result);
 }
 
-void Directory::FinishLoad() {
-  load_timer_.Stop();
-  load_state_ = LoadState::kLoaded;
+void Directory::HandleLoadChange() {
   if (is_active_) own_record_.StartPublishing();
-  if (on_loaded_) on_loaded_();
+}
+
+void Directory::AddSuccessorsAsSources() {
+  for (const HostId host : rings_.ListSuccessors()) {
+    if (store_.IsLive(host)) loader_.AddSource(host);
+  }
+}
+
+Error Directory::ExplainAbsence(Error not_found, uint32_t owner_uid, std::string_view service,
+                                std::optional<std::string_view> version,
+                                std::optional<uint64_t> shard_id) {
+  std::string cause;
+  if (const auto host = table_.FindLostReplica(owner_uid, service, version, shard_id)) {
+    cause = fmt::format("host {} did until it stopped responding", *host);
+  } else if (!IsComplete()) {
+    cause = IsLoaded() ? "it is cut off from other hosts" : "it has not loaded its directory";
+  } else {
+    return not_found;
+  }
+  return {ErrorCode::kUnavailable,
+          fmt::format("host {} knows no host that serves {}service {:?}{} for uid {}; {}",
+                      services_.options.host,
+                      shard_id ? fmt::format("shard {} of ", *shard_id) : "", service,
+                      version.value_or("").empty() ? "" : fmt::format(" version {:?}", *version),
+                      owner_uid, cause)};
 }
 
 void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
-  if (has_restarted) pusher_.HandleRestart(peer);
-  if (peers_.HasCapability(peer, Capability::kActiveDirectory)) {
-    Activate(peer);
-  } else if (load_state_ == LoadState::kSearching &&
-             peers_.HasCapability(peer, Capability::kDirectory)) {
-    const size_t peer_count = services_.options.membership->link_mbps.size() - 1;
-    const bool is_certain = ++inactive_peer_count_ >= std::min(peer_count, kSearchPeerCount);
-    load_timer_.Set(std::max(services_.now,
-                             services_.node_start_time + (is_certain ? 0ms : kMinSearchTimeout)));
-  }
+  if (peers_.HasCapability(peer, Capability::kActiveDirectory)) Activate(peer);
+  has_restarted ? pusher_.HandleRestart(peer) : loader_.HandleNewPeer(peer);
   if (is_active_) ExpectHost(peer);
   // Two joiners with one id displace each other's verification, which loses their other frames.
   const StoredRecord* stored = store_.Find(peer);
@@ -110,8 +98,9 @@ void Directory::ExpectHost(HostId host) {
 void Directory::HandleSeed(HostId seed) {
   if (seed == services_.options.host) return;
   table_.AddSeed(seed);
+  loader_.AddSource(seed, /*is_seed=*/true);
   Activate(seed);
-  if (IsLoaded() && !store_.IsLive(seed)) SendDigest(seed, /*is_response=*/false);
+  if (IsGossiping() && !store_.IsLive(seed)) SendDigest(seed, /*is_response=*/false);
 }
 
 Result<> Directory::SetRegistration(uint64_t id, ShardRegistration registration) {
@@ -145,7 +134,7 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
     if (is_own) return own_record_.HandleRival(frame.version, *bytes);
     if (!table_.MergeRecord(frame.host, frame.version, std::move(*bytes))) {
       ++services_.metrics.malformed_datagrams;
-    } else if (is_pushed || IsLoaded()) {
+    } else if (is_pushed || IsGossiping()) {
       pusher_.QueueRecord(frame.host, origin.peer);
     }
     return;
@@ -190,7 +179,7 @@ BucketSet Directory::SelectMissedBuckets(HostId peer, BucketSet buckets) {
 // A peer without a live record may have been cut off, and then both lack much.
 void Directory::HandleFrame(const DatagramOrigin& origin, const DirectoryDigestFrame& frame) {
   Activate(origin.peer);
-  if (!IsLoaded()) return;
+  if (!IsGossiping()) return;
   CorrectPeer(origin.peer, {frame.sequence, origin.boot_id});
   BucketSet buckets = 0;
   for (size_t index = 0; index < kBucketCount; ++index)
@@ -198,13 +187,15 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const DirectoryDigestF
   const bool is_lost = !store_.IsLive(origin.peer);
   if (is_lost && !frame.is_response) SendDigest(origin.peer, /*is_response=*/true);
   if (!is_lost && !frame.is_response) buckets = SelectMissedBuckets(origin.peer, buckets);
-  if (buckets != 0 && !puller_.IsPulling()) puller_.StartPull(origin.peer, buckets);
+  if (buckets == 0 || puller_.IsPulling()) return;
+  if (is_lost) divided_end_time_ = services_.now + kDivisionEvidenceLifetime;
+  puller_.StartPull(origin.peer, buckets);
 }
 
 // A joiner's query says nothing about the directory, which it has yet to load.
 void Directory::HandleFrame(const DatagramOrigin& origin, const RecordQueryFrame& frame) {
   Activate(std::nullopt);
-  puller_.HandleQuery(origin.peer, frame, IsLoaded());
+  puller_.HandleQuery(origin.peer, frame, IsLoaded(), loader_.AwaitsSilentHosts());
 }
 
 void Directory::SendDigest(HostId peer, bool is_response) {
@@ -214,11 +205,10 @@ void Directory::SendDigest(HostId peer, bool is_response) {
 
 void Directory::SendHeartbeat() {
   heartbeat_timer_.SetLazily(services_.now + kDigestInterval);
-  if (!IsLoaded()) return;
+  if (!IsGossiping()) return;
   if (rings_.GetHostCount() > 0)
     SendDigest(rings_.GetSuccessor(++heartbeat_count_ % kRingCount), /*is_response=*/false);
-  if (const std::optional<HostId> host = table_.DrawLostHost())
-    SendDigest(*host, /*is_response=*/false);
+  for (const HostId host : table_.DrawLostHosts()) SendDigest(host, /*is_response=*/false);
   detector_.CheckPredecessors();
 }
 
@@ -239,7 +229,10 @@ std::vector<HostId> Directory::ListContacts() const {
 }
 
 DirectoryPage Directory::ListHosts(HostId cursor) const {
-  DirectoryPage page{.is_loaded = IsLoaded()};
+  // A listed host knows the hosts that it has not heard, and so need not wait for them.
+  DirectoryPage page{.is_loaded = services_.options.joiner_link_mbps
+                                      ? services_.now >= GetLoadDeadline()
+                                      : IsGossiping()};
   size_t byte_count = 0;
   page.cursor = store_.VisitRecords(kAllBuckets, cursor, [&](HostId host, const auto& stored) {
     constexpr size_t kHostCostBytes = 256;

@@ -5,10 +5,10 @@
 // a host whose directory is active. It then loads the records from that host, and gossips.
 #pragma once
 
+#include "core/directory/directory_loader.h"
 #include "core/directory/directory_page.h"
 #include "core/directory/id_allocator.h"
 #include "core/directory/own_record.h"
-#include "core/directory/record_puller.h"
 #include "core/directory/silence_detector.h"
 #include "core/directory/successor_monitor.h"
 
@@ -28,6 +28,15 @@ class Directory {
   void SetRegistrationsHidden(bool is_hidden) {
     if (own_record_.SetHidden(is_hidden) && is_active_) own_record_.Store();
   }
+  // The registrations stay, but leads prefer the versions that running hosts serve.
+  void AnnounceStopping() {
+    own_record_.SetStopping();
+    if (is_active_) own_record_.Store();
+  }
+  // Whether the other hosts very probably find the shards of `service` here.
+  [[nodiscard]] bool IsPublished(std::string_view service) const {
+    return own_record_.IsPublished(service) && !loader_.AwaitsSeed();
+  }
   // Runs `callback` from a timer, once the other hosts very probably have this host's current
   // registrations, and after 2 s at the latest.
   void RunWhenPublished(std::function<void()> callback) {
@@ -40,14 +49,35 @@ class Directory {
   }
   // Increases whenever the result of a look-up may have changed.
   [[nodiscard]] uint64_t GetChangeCount() const { return table_.GetChangeCount(); }
-  // While this is false, look-ups may lack hosts that have served for a long time. A lead must then
-  // hold its gathers by shard id. `callback` runs each time that it becomes true.
-  [[nodiscard]] bool IsLoaded() const { return load_state_ == LoadState::kLoaded; }
-  void SetLoadCallback(std::function<void()> callback) { on_loaded_ = std::move(callback); }
+  // Before kLoaded, look-ups may lack hosts that have served for a long time.
+  [[nodiscard]] LoadState GetLoadState() const { return loader_.GetState(); }
+  [[nodiscard]] bool IsLoaded() const { return GetLoadState() == LoadState::kLoaded; }
+  // Until this time, a request that the directory cannot resolve should wait for the load.
+  [[nodiscard]] Time GetLoadDeadline() const {
+    return IsLoaded() ? Time::min() : loader_.GetWaitDeadline();
+  }
+  // The directory is loaded, and not known to be a part of a divided one.
+  [[nodiscard]] bool IsComplete() const {
+    return IsLoaded() && services_.now >= divided_end_time_ &&
+           !table_.IsCutOff(loader_.GetListedPeerCount());
+  }
+  // For a look-up without a result: returns `not_found` if no host serves the shard in the version,
+  // and kUnavailable if that is unknown. An absent argument matches any.
+  Error ExplainAbsence(Error not_found, uint32_t owner_uid, std::string_view service,
+                       std::optional<std::string_view> version, std::optional<uint64_t> shard_id);
 
   // Whether `host` is this host, is in the cluster file, or has joined.
   [[nodiscard]] bool ContainsHost(HostId host) const {
     return services_.options.membership->Contains(host) || services_.published_hosts.Contains(host);
+  }
+  [[nodiscard]] bool HasLiveRecord(HostId host) const { return store_.IsLive(host); }
+  // `host` is still in look-ups, but has been found silent or has stopped.
+  [[nodiscard]] bool IsSuspected(HostId host) const {
+    return services_.published_hosts.Contains(host) && !store_.IsLive(host);
+  }
+  // Whether a host that ContainsHost denies can be in the cluster all the same.
+  [[nodiscard]] bool MayContainHost(HostId host) const {
+    return services_.MayBePeer(host) && (is_active_ || !IsLoaded());
   }
   // False if either host has no zone.
   [[nodiscard]] bool IsInOwnZone(HostId host) const {
@@ -58,10 +88,16 @@ class Directory {
   void HandleFrame(const DatagramOrigin& origin, const DirectoryDigestFrame& frame);
   void HandleFrame(const DatagramOrigin& origin, const RecordQueryFrame& frame);
   void HandleFrame(const DatagramOrigin& origin, const RecordPageFrame& frame) {
+    loader_.HandlePage(origin.peer, frame);
     puller_.HandlePage(origin.peer, frame);
   }
   void HandleIncarnation(HostId peer, bool has_restarted);
-  void HandleMembership() { table_.HandleMembership(); }
+  // `peer` has announced its exit.
+  void HandleShutdown(HostId peer) { table_.HandleShutdown(peer); }
+  void HandleMembership() {
+    table_.HandleMembership();
+    loader_.HandleMembership();
+  }
   // Call after this host's labels have changed.
   void HandleLabels();
   // `seed` has answered at the address through which this host joins.
@@ -76,19 +112,14 @@ class Directory {
   [[nodiscard]] DirectoryPage ListHosts(HostId cursor) const;
 
  private:
-  enum class LoadState : uint8_t {
-    kSearching,  // The first handshakes will show whether another host's directory is active.
-    kLoading,
-    kLoaded,
-  };
-
   // `source` has an active directory; absent if this host is the cause.
   void Activate(std::optional<HostId> source);
   // Gossips with `host` until it has a record, if it is in the cluster file and is able to.
   void ExpectHost(HostId host);
-  void ContinueLoad();
   void HandlePullEnd(PullResult result);
-  void FinishLoad();
+  void HandleLoadChange();
+  void AddSuccessorsAsSources();
+  [[nodiscard]] bool IsGossiping() const { return GetLoadState() != LoadState::kLoading; }
   // Sends `peer` the stored record of itself, if that outranks the `version` that it has stated.
   void CorrectPeer(HostId peer, const RecordVersion& version);
   BucketSet SelectMissedBuckets(HostId peer, BucketSet buckets);
@@ -109,16 +140,14 @@ class Directory {
                             [this](HostId host) { SuspectHost(host); }};
   SuccessorMonitor monitor_;
   IdAllocator id_allocator_{services_, store_};
+  DirectoryLoader loader_{services_, peers_, puller_, [this] { HandleLoadChange(); },
+                          [this] { AddSuccessorsAsSources(); }};
   bool is_active_ = false;
-  LoadState load_state_ = LoadState::kSearching;
-  HostId load_source_ = kUnknownHost;  // The last host that has shown an active directory.
-  int load_attempt_count_ = 0;
-  size_t inactive_peer_count_ = 0;
+  Time divided_end_time_ = Time::min();  // Until then, a peer is known to have missing records.
+  HostId load_source_ = kUnknownHost;    // The last host that has shown an active directory.
   size_t heartbeat_count_ = 0;
   // The buckets that differed from the last digests, with their sources; the newest first.
   std::deque<std::pair<HostId, BucketSet>> comparisons_;
-  std::function<void()> on_loaded_;
-  Timer load_timer_{services_.timers, [this] { ContinueLoad(); }};
   Timer heartbeat_timer_{services_.timers, [this] { SendHeartbeat(); }};
 };
 

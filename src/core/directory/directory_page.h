@@ -14,7 +14,7 @@ struct ListedHost {
 struct DirectoryPage {
   std::vector<ListedHost> hosts;
   std::optional<HostId> cursor;  // Of the next page; absent after the last.
-  bool is_loaded = false;
+  bool is_loaded = false;        // False while a reader should wait for the load.
 };
 
 }  // namespace coflow

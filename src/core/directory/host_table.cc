@@ -8,7 +8,8 @@ namespace {
 // After this time, a host that still has the live record can bring it back. It then expires again.
 constexpr Duration kTombstoneLifetime = 10min;
 constexpr size_t kExpiryBatchSize = 64;
-constexpr size_t kLostHostContactCount = 4;
+// Of the lost hosts that are not in the cluster file, this many outlast kTombstoneLifetime.
+constexpr size_t kMaxExpiredHostCount = 128;
 
 uint32_t HashLabel(const std::string& label) {
   const std::string text = absl::AsciiStrToLower(label);
@@ -34,21 +35,37 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
   ++services_.metrics.directory_changes;
   StoredRecord& stored = store_.SetVersion(services_.now, host, version);
   if (version.state == RecordState::kSuspected) {
-    lost_hosts_.insert(host);
+    AddLostHost(host);
     suspicions_.emplace_back(services_.now, host);
     expiry_timer_.SetIfEarlier(services_.now + kSuspicionTimeout);
   } else {
-    lost_hosts_.erase(host);
+    lost_hosts_.Erase(host);
+    SetRecordLost(host, stored, false);
     stored.is_listed = stored.IsLive();
     ListRecord(host, std::exchange(stored.bytes, std::move(bytes)), record ? &*record : nullptr);
   }
   if (version.state >= RecordState::kDeparted) {
-    if (seeds_.contains(host)) lost_hosts_.insert(host);
+    if (seeds_.contains(host)) AddLostHost(host);
     tombstones_.emplace_back(services_.now, host);
     expiry_timer_.SetIfEarlier(services_.now + kTombstoneLifetime);
   }
   SetOnRings(host, stored.IsLive());
+  HandleShutdown(host);  // The joiner's last changes can arrive after its ShutdownFrame.
   return true;
+}
+
+// The joiner's own tombstone reaches only its successors, which may be exiting too.
+void HostTable::HandleShutdown(HostId host) {
+  const StoredRecord* stored = store_.Find(host);
+  if (stored == nullptr || stored->version.state >= RecordState::kDeparted ||
+      !peers_.HasShutDown(host) || !peers_.HasCapability(host, Capability::kJoiner) ||
+      peers_.GetBootId(host) != stored->version.boot_id) {
+    return;
+  }
+  RecordVersion version = stored->version;
+  version.state = RecordState::kDeparted;
+  MergeRecord(host, version, {});
+  pusher_.QueueRecord(host, services_.options.host);
 }
 
 void HostTable::RefuseJoiner(HostId host, RecordVersion version) {
@@ -56,7 +73,7 @@ void HostTable::RefuseJoiner(HostId host, RecordVersion version) {
   MergeRecord(host, version, {});
   pusher_.QueueRecord(host, services_.options.host);
   // The host of the cluster file may only have been cut off.
-  if (services_.options.membership->Contains(host)) lost_hosts_.insert(host);
+  if (services_.options.membership->Contains(host)) AddLostHost(host);
 }
 
 void HostTable::ListRecord(HostId host, Bytes old_bytes, const HostRecord* record) {
@@ -70,7 +87,7 @@ void HostTable::ListRecord(HostId host, Bytes old_bytes, const HostRecord* recor
   }
   index_.ReplaceRegistrations(services_.now, host, old_record.registrations, record->registrations);
   hosts.Set(host, {static_cast<float>(record->link_kbps) / 1000, HashLabel(record->labels.rack),
-                   HashLabel(record->labels.zone)});
+                   HashLabel(record->labels.zone), record->is_stopping});
   if (host == services_.options.host) return;
   if (!services_.options.membership->Contains(host))
     services_.environment.SetPeerAddress(host, record->address);
@@ -101,7 +118,16 @@ void HostTable::HandleMembership() {
     return true;
   });
   for (const auto& [host, version] : refused_joiners) RefuseJoiner(host, version);
-  absl::erase_if(lost_hosts_, [&](HostId host) { return !services_.MayBePeer(host); });
+  std::vector<HostId> removed_hosts;
+  for (const auto kind :
+       {LostHosts::Kind::kStable, LostHosts::Kind::kRecentJoiner, LostHosts::Kind::kExpired}) {
+    std::ranges::copy_if(lost_hosts_.GetHosts(kind), std::back_inserter(removed_hosts),
+                         [&](HostId host) { return !services_.MayBePeer(host); });
+  }
+  for (const HostId host : removed_hosts) {
+    lost_hosts_.Erase(host);
+    if (StoredRecord* stored = store_.Find(host)) SetRecordLost(host, *stored, false);
+  }
 }
 
 void HostTable::AddExpectedHost(HostId host) {
@@ -110,13 +136,54 @@ void HostTable::AddExpectedHost(HostId host) {
   expiry_timer_.SetIfEarlier(services_.now + kSuspicionTimeout);
 }
 
-std::optional<HostId> HostTable::DrawLostHost() {
-  if (lost_hosts_.empty() || services_.random() % (rings_.GetHostCount() + 1) >=
-                                 kLostHostContactCount * lost_hosts_.size()) {
-    return std::nullopt;
+void HostTable::AddSeed(HostId host) {
+  const HostId previous_seed = std::exchange(last_seed_, host);
+  if (previous_seed != host && previous_seed != kUnknownHost && !store_.IsLive(previous_seed)) {
+    // Its tombstone may have expired already, or it may never have had a record.
+    tombstones_.emplace_back(services_.now, previous_seed);
+    expiry_timer_.SetIfEarlier(services_.now + kTombstoneLifetime);
   }
-  return *std::next(lost_hosts_.begin(),
-                    static_cast<ptrdiff_t>(services_.random() % lost_hosts_.size()));
+  seeds_.insert(host);
+  if (!store_.IsLive(host)) AddLostHost(host);
+}
+
+void HostTable::AddLostHost(HostId host) {
+  if (host == services_.options.host || !services_.MayBePeer(host)) return;
+  const StoredRecord* stored = store_.Find(host);
+  const auto record = stored != nullptr ? DecodeHostRecord(stored->bytes) : std::nullopt;
+  const bool is_stable = seeds_.contains(host) || services_.options.membership->Contains(host) ||
+                         (record && !record->is_joiner);
+  lost_hosts_.Add(host, is_stable ? LostHosts::Kind::kStable : LostHosts::Kind::kRecentJoiner);
+}
+
+void HostTable::SetRecordLost(HostId host, StoredRecord& stored, bool is_lost) {
+  if (std::exchange(stored.is_lost, is_lost) == is_lost) return;
+  const HostRecord record = *DecodeHostRecord(stored.bytes);
+  is_lost ? lost_index_.ReplaceRegistrations(services_.now, host, {}, record.registrations)
+          : lost_index_.ReplaceRegistrations(services_.now, host, record.registrations, {});
+}
+
+bool HostTable::IsCutOff(size_t listed_peer_count) const {
+  const size_t stable_count = lost_hosts_.GetHosts(LostHosts::Kind::kStable).size();
+  if (rings_.GetHostCount() == 0)
+    return stable_count + lost_hosts_.GetHosts(LostHosts::Kind::kRecentJoiner).size() > 0;
+  return listed_peer_count > 0 && 2 * stable_count > listed_peer_count + 1;
+}
+
+std::optional<HostId> HostTable::FindLostReplica(uint32_t owner_uid, std::string_view service,
+                                                 std::optional<std::string_view> version,
+                                                 std::optional<uint64_t> shard_id) {
+  const ServiceEntry* entry = lost_index_.FindService(owner_uid, service);
+  if (entry == nullptr) return std::nullopt;
+  for (const auto& [name, version_entry] : entry->versions) {
+    if (version.value_or(name) != name && name != kAnyVersion) continue;
+    const auto& replicas = version_entry.replicas;
+    if (const auto found = shard_id ? replicas.find(*shard_id) : replicas.begin();
+        found != replicas.end()) {
+      return found->second.front();
+    }
+  }
+  return std::nullopt;
 }
 
 void HostTable::ExpireRecords() {
@@ -130,20 +197,44 @@ void HostTable::ExpireRecords() {
   };
   expire(expected_hosts_, kSuspicionTimeout, [this](Time, HostId host, StoredRecord*) {
     SetOnRings(host, false);
-    lost_hosts_.insert(host);
+    AddLostHost(host);
   });
   expire(suspicions_, kSuspicionTimeout, [this](Time time, HostId host, StoredRecord* stored) {
     if (stored == nullptr || stored->change_time != time) return;
-    if (std::exchange(stored->is_listed, false)) ListRecord(host, stored->bytes, nullptr);
+    if (std::exchange(stored->is_listed, false)) {
+      ListRecord(host, stored->bytes, nullptr);
+      SetRecordLost(host, *stored, services_.MayBePeer(host));
+    }
     stored->change_time = services_.now;
     tombstones_.emplace_back(services_.now, host);
   });
   expire(tombstones_, kTombstoneLifetime, [this](Time time, HostId host, StoredRecord* stored) {
-    if (stored == nullptr || stored->change_time != time || stored->is_listed) return;
-    store_.Erase(host);
-    seeds_.erase(host);
-    if (!services_.options.membership->Contains(host)) lost_hosts_.erase(host);
+    if (stored == nullptr) return EraseHost(host);
+    if (stored->change_time <= time && !stored->is_listed) ExpireTombstone(host, *stored);
   });
+}
+
+// A suspected host may be cut off for any time, so its record is kept while there is room.
+void HostTable::ExpireTombstone(HostId host, const StoredRecord& stored) {
+  if (host != last_seed_) seeds_.erase(host);
+  if (stored.version.state != RecordState::kSuspected || !services_.MayBePeer(host))
+    return EraseHost(host);
+  if (services_.options.membership->Contains(host)) return;
+  if (host != last_seed_) lost_hosts_.Add(host, LostHosts::Kind::kExpired);
+  std::erase(expired_hosts_, host);
+  expired_hosts_.push_back(host);
+  if (expired_hosts_.size() <= kMaxExpiredHostCount) return;
+  const HostId oldest_host = expired_hosts_.front();
+  expired_hosts_.pop_front();
+  if (lost_hosts_.GetHosts(LostHosts::Kind::kExpired).contains(oldest_host)) EraseHost(oldest_host);
+}
+
+void HostTable::EraseHost(HostId host) {
+  if (StoredRecord* stored = store_.Find(host)) SetRecordLost(host, *stored, false);
+  store_.Erase(host);
+  if (host == last_seed_) return;
+  seeds_.erase(host);
+  if (!services_.options.membership->Contains(host)) lost_hosts_.Erase(host);
 }
 
 const ServiceEntry* HostTable::FindService(uint32_t owner_uid, std::string_view service) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "core/directory/handshake_queue.h"
+#include "core/directory/lost_hosts.h"
 #include "core/directory/record_pusher.h"
 #include "core/directory/shard_index.h"
 
@@ -17,6 +18,7 @@ class HostTable {
   HostTable(NodeServices& services, Peers& peers, RecordStore& store, GossipRings& rings,
             RecordPusher& pusher)
       : services_(services),
+        peers_(peers),
         store_(store),
         rings_(rings),
         pusher_(pusher),
@@ -30,19 +32,20 @@ class HostTable {
   // Puts a host of the cluster file on the rings for a short time, although it has no live record.
   void AddExpectedHost(HostId host);
   // A seed counts as lost even after its departure, since it cannot find the others by itself.
-  void AddSeed(HostId host) {
-    seeds_.insert(host);
-    if (!store_.IsLive(host)) lost_hosts_.insert(host);
+  void AddSeed(HostId host);
+  // Marks the record of `host` as departed if it is that of a joiner that has announced its exit.
+  void HandleShutdown(HostId host);
+  // The lost hosts to contact in one kDigestInterval.
+  std::vector<HostId> DrawLostHosts() {
+    return lost_hosts_.DrawContacts(services_, rings_.GetHostCount());
   }
-  // The seed after `host`, in cyclic order of their ids, or `host` itself if there are no seeds.
-  [[nodiscard]] HostId GetNextSeed(HostId host) const {
-    if (seeds_.empty()) return host;
-    const auto next = seeds_.upper_bound(host);
-    return next != seeds_.end() ? *next : *seeds_.begin();
-  }
-  // Draws a lost host to contact, or none. All hosts together draw each a few times as often as
-  // one host calls this.
-  std::optional<HostId> DrawLostHost();
+  // Whether this host has lost all its peers, or most hosts of its cluster file, which has
+  // `listed_peer_count` others.
+  [[nodiscard]] bool IsCutOff(size_t listed_peer_count) const;
+  // A lost host whose last record has the shard in the version. An absent argument matches any.
+  std::optional<HostId> FindLostReplica(uint32_t owner_uid, std::string_view service,
+                                        std::optional<std::string_view> version,
+                                        std::optional<uint64_t> shard_id);
   // Call after the cluster file has changed. It visits every record.
   void HandleMembership();
 
@@ -57,17 +60,27 @@ class HostTable {
   // Spreads a tombstone, from which the joiner learns that it must take another id.
   void RefuseJoiner(HostId host, RecordVersion version);
   void SetOnRings(HostId host, bool is_on_rings);
+  // `host` is on no ring, and has no live record.
+  void AddLostHost(HostId host);
+  // Adds the registrations of `stored` to those of lost hosts, or removes them.
+  void SetRecordLost(HostId host, StoredRecord& stored, bool is_lost);
   void ExpireRecords();
+  void ExpireTombstone(HostId host, const StoredRecord& stored);
+  void EraseHost(HostId host);
 
   NodeServices& services_;
+  Peers& peers_;
   RecordStore& store_;
   GossipRings& rings_;
   RecordPusher& pusher_;
   HandshakeQueue handshakes_;
   ShardIndex index_;
   uint64_t change_count_ = 0;
-  absl::btree_set<HostId> lost_hosts_;  // They should have a live record, and may be cut off.
+  LostHosts lost_hosts_;
+  ShardIndex lost_index_;  // Of the records with `is_lost`.
   absl::btree_set<HostId> seeds_;
+  HostId last_seed_ = kUnknownHost;   // It stays lost for as long as no other seed responds.
+  std::deque<HostId> expired_hosts_;  // Oldest first. Some may have returned.
   ExpiryQueue expected_hosts_;
   ExpiryQueue suspicions_;
   ExpiryQueue tombstones_;

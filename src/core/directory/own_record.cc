@@ -20,7 +20,11 @@ Result<> OwnRecord::SetRegistration(uint64_t id, ShardRegistration registration)
   const size_t size = Encode(registration).size();
   size_t user_bytes = size;
   size_t total_bytes = kMaxIdentityBytes + size;
+  uint64_t first_change = tracker_.GetChangeCount() + 1;
   for (const auto& [other_id, other] : registrations_) {
+    if (other.registration.service == registration.service &&
+        tracker_.IsPublished(other.first_change))
+      first_change = other.first_change;
     const size_t other_size = other_id == id ? 0 : other.size;
     total_bytes += other_size;
     if (other.registration.owner_uid == registration.owner_uid) user_bytes += other_size;
@@ -33,8 +37,22 @@ Result<> OwnRecord::SetRegistration(uint64_t id, ShardRegistration registration)
         registration.shard_ids.size(), registration.service, services_.options.host, total_bytes,
         user_bytes, registration.owner_uid, kMaxRecordBytes, kMaxUserRecordBytes);
   }
-  registrations_[id] = {std::move(registration), size};
+  registrations_[id] = {std::move(registration), size, first_change};
   return {};
+}
+
+bool OwnRecord::SetHidden(bool is_hidden) {
+  if (std::exchange(is_hidden_, is_hidden) == is_hidden) return false;
+  for (auto& [id, entry] : registrations_) entry.first_change = tracker_.GetChangeCount() + 1;
+  return true;
+}
+
+bool OwnRecord::IsPublished(std::string_view service) const {
+  return std::ranges::all_of(registrations_, [&](const auto& item) {
+    const Entry& entry = item.second;
+    return entry.registration.service != service ||
+           (state_ != State::kLoading && tracker_.IsPublished(entry.first_change));
+  });
 }
 
 HostRecord OwnRecord::BuildRecord() const {
@@ -42,9 +60,10 @@ HostRecord OwnRecord::BuildRecord() const {
   const auto link_kbps = static_cast<uint64_t>(services_.GetLinkMbps(options.host) * 1000);
   HostRecord record{options.identity.name, options.identity.address, options.identity.labels,
                     std::max<uint64_t>(link_kbps, 1), options.start_unix_seconds};
+  record.is_joiner = options.joiner_link_mbps.has_value();
+  record.is_stopping = is_stopping_;
   if (is_hidden_) return record;
   for (const auto& [id, entry] : registrations_) record.registrations.push_back(entry.registration);
-  record.is_joiner = options.joiner_link_mbps.has_value();
   return record;
 }
 

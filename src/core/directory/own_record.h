@@ -16,7 +16,8 @@ class OwnRecord {
   Result<> SetRegistration(uint64_t id, ShardRegistration registration);
   bool RemoveRegistration(uint64_t id) { return registrations_.erase(id) > 0; }
   // Returns false unless that is a change.
-  bool SetHidden(bool is_hidden) { return std::exchange(is_hidden_, is_hidden) != is_hidden; }
+  bool SetHidden(bool is_hidden);
+  void SetStopping() { is_stopping_ = true; }
   // Makes the current record a new version, which is pushed from StartPublishing on.
   void Store();
   // The same, but the changes that follow another within milliseconds share a later version.
@@ -26,6 +27,8 @@ class OwnRecord {
   void RunWhenPublished(std::function<void()> callback) {
     tracker_.RunWhenPublished(std::move(callback));
   }
+  // False until the other hosts very probably know the first registrations of `service`.
+  [[nodiscard]] bool IsPublished(std::string_view service) const;
   // Tells the successors of a clean stop.
   void Withdraw();
 
@@ -40,6 +43,8 @@ class OwnRecord {
   struct Entry {
     ShardRegistration registration;
     size_t size = 0;  // Encoded.
+    // The number of the first change that has the service, as PublicationTracker counts them.
+    uint64_t first_change = 0;
   };
 
   [[nodiscard]] HostRecord BuildRecord() const;
@@ -51,6 +56,7 @@ class OwnRecord {
   PublicationTracker tracker_;
   std::map<uint64_t, Entry> registrations_;
   bool is_hidden_ = false;  // The record omits the registrations.
+  bool is_stopping_ = false;
   State state_ = State::kLoading;
   uint64_t sequence_ = 0;
   RecordVersion rival_version_;  // The greatest.

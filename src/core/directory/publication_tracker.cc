@@ -17,7 +17,8 @@ constexpr Duration kMinFailureDelay = kMaxSuccessorPingDelay + 200ms;
 
 void PublicationTracker::RecordChange() {
   if (!publications_.empty() && publications_.back().callbacks.empty()) publications_.pop_back();
-  publications_.push_back({.end_time = services_.now + kMaxPublicationTime});
+  publications_.push_back(
+      {.end_time = services_.now + kMaxPublicationTime, .change_count = ++change_count_});
   timer_.SetIfEarlier(publications_.back().end_time);
 }
 
@@ -62,6 +63,7 @@ void PublicationTracker::EndPublications() {
   const auto last = std::find_if(publications_.rbegin(), publications_.rend(), has_ended);
   for (auto count = publications_.rend() - last; count > 0; --count) {
     std::ranges::move(publications_.front().callbacks, std::back_inserter(callbacks));
+    published_count_ = std::max(published_count_, publications_.front().change_count);
     publications_.pop_front();
   }
   for (const Publication& publication : publications_) timer_.SetIfEarlier(publication.end_time);

@@ -22,10 +22,17 @@ class PublicationTracker {
   void RecordPush(uint64_t sequence);
   void HandleEcho(HostId peer, uint64_t sequence);
   void RunWhenPublished(std::function<void()> callback);
+  // The number of calls of RecordChange.
+  [[nodiscard]] uint64_t GetChangeCount() const { return change_count_; }
+  // Whether the first `change_count` changes have been published.
+  [[nodiscard]] bool IsPublished(uint64_t change_count) const {
+    return change_count <= published_count_;
+  }
 
  private:
   struct Publication {
     Time end_time;
+    uint64_t change_count = 0;
     uint64_t sequence = UINT64_MAX;  // Until it is pushed.
     Time push_time;
     GossipRings::Neighbours echo_hosts;
@@ -38,6 +45,8 @@ class PublicationTracker {
   const GossipRings& rings_;
   const RecordPusher& pusher_;
   std::deque<Publication> publications_;  // Oldest first. All but the last have a callback.
+  uint64_t change_count_ = 0;
+  uint64_t published_count_ = 0;
   Timer timer_{services_.timers, [this] { EndPublications(); }};
 };
 

@@ -21,7 +21,7 @@ void RecordPuller::StartPull(HostId source, BucketSet buckets) {
 }
 
 void RecordPuller::SendQuery() {
-  query_.request_id = query_.request_id % UINT32_MAX + 1;
+  query_.request_id = query_.request_id % (kProbeId - 1) + 1;
   frame_count_ = 0;
   transport_.PostFrame(source_, query_);
   const Duration timeout =
@@ -56,18 +56,21 @@ void RecordPuller::HandlePage(HostId peer, const RecordPageFrame& frame) {
   SendQuery();
 }
 
-void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame, bool is_loaded) {
+void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame, bool is_loaded,
+                               bool awaits_silent_hosts) {
   const size_t page_bytes = std::clamp(frame.page_bytes, kMinPageBytes, kMaxPageBytes);
+  // A smaller page follows a loss, whose cause may be the MTU of the path.
+  const bool may_fill_datagrams = page_bytes == kMaxPageBytes;
   RecordTransport::SentSize sent;
   const std::optional<HostId> next_host = store_.VisitRecords(
       frame.buckets, frame.first_host, [&](HostId host, const StoredRecord& record) {
         if (sent.byte_count >= page_bytes) return false;
-        transport_.PostRecord(peer, host, record, frame.request_id, sent);
+        transport_.PostRecord(peer, host, record, frame.request_id, sent, may_fill_datagrams);
         return true;
       });
   transport_.PostFrame(
       peer, RecordPageFrame{frame.request_id, static_cast<uint32_t>(sent.frame_count), next_host,
-                            is_loaded});
+                            is_loaded, awaits_silent_hosts});
 }
 
 }  // namespace coflow

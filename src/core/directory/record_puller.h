@@ -14,6 +14,9 @@ enum class PullResult : uint8_t {
 
 class RecordPuller {
  public:
+  // The `request_id` of a probe, and of no pull.
+  static constexpr uint32_t kProbeId = UINT32_MAX;
+
   RecordPuller(NodeServices& services, Transmitter& transmitter, const RecordStore& store,
                RecordTransport& transport, std::function<void(PullResult)> on_end)
       : services_(services),
@@ -24,13 +27,17 @@ class RecordPuller {
 
   // Replaces a running pull.
   void StartPull(HostId source, BucketSet buckets);
+  // Asks for an empty page, which shows the state of the directory of `peer`.
+  void SendProbe(HostId peer) { transport_.PostFrame(peer, RecordQueryFrame{kProbeId}); }
   [[nodiscard]] bool IsPulling() const { return timer_.IsSet(); }
   // The caller merges the frame's record.
   void CountFrame(HostId peer, const RecordFrame& frame) {
     frame_count_ += peer == source_ && frame.request_id == query_.request_id;
   }
   void HandlePage(HostId peer, const RecordPageFrame& frame);
-  void HandleQuery(HostId peer, const RecordQueryFrame& frame, bool is_loaded);
+  // The flags are those of RecordPageFrame.
+  void HandleQuery(HostId peer, const RecordQueryFrame& frame, bool is_loaded,
+                   bool awaits_silent_hosts);
 
  private:
   void SendQuery();

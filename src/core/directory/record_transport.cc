@@ -6,6 +6,8 @@ namespace {
 // A record's parts are sent together, so few are incomplete unless datagrams are lost.
 constexpr size_t kMaxPartialRecordCount = 32;
 constexpr size_t kRecordFrameOverheadBytes = 24;
+// Of the 515 bytes of plaintext in a packet of 576, this leaves room for a Ping or a page's end.
+constexpr size_t kMaxSmallDatagramBytes = 480;
 
 constexpr size_t CountParts(size_t size) {
   return std::max<size_t>(1, (size + kRecordPartBytes - 1) / kRecordPartBytes);
@@ -15,15 +17,18 @@ static_assert(CountParts(kMaxRecordBytes) < 64);
 }  // namespace
 
 void RecordTransport::PostRecord(HostId peer, HostId host, const StoredRecord& record,
-                                 uint32_t request_id, SentSize& sent) {
+                                 uint32_t request_id, SentSize& sent, bool may_fill_datagrams) {
   const Bytes bytes = record.IsLive() ? Bytes(record.bytes) : Bytes();
   RecordFrame frame{host, record.version, request_id, static_cast<uint32_t>(bytes.size())};
   for (; frame.part_index < CountParts(bytes.size()); ++frame.part_index) {
     const size_t offset = frame.part_index * kRecordPartBytes;
     frame.part = bytes.subspan(offset, std::min(bytes.size() - offset, kRecordPartBytes));
+    const size_t frame_size = kRecordFrameOverheadBytes + frame.part.size();
+    if (!may_fill_datagrams && transmitter_.GetDueSize(peer) + frame_size > kMaxSmallDatagramBytes)
+      transmitter_.FlushPosted();
     PostFrame(peer, frame);
     ++sent.frame_count;
-    sent.byte_count += kRecordFrameOverheadBytes + frame.part.size();
+    sent.byte_count += frame_size;
   }
 }
 

@@ -25,9 +25,10 @@ class RecordTransport {
     ++services_.metrics.directory_frames_sent;
     transmitter_.Post(peer, frame);
   }
-  // Adds what it sends to `sent`.
+  // Adds what it sends to `sent`. The datagrams fit the smallest MTU unless `may_fill_datagrams`,
+  // which suits only a send whose loss is noticed.
   void PostRecord(HostId peer, HostId host, const StoredRecord& record, uint32_t request_id,
-                  SentSize& sent);
+                  SentSize& sent, bool may_fill_datagrams = false);
   // Returns the record's bytes once all of its parts have arrived, from any peers.
   std::optional<std::vector<std::byte>> AssembleRecord(const RecordFrame& frame);
 

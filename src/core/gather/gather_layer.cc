@@ -33,8 +33,12 @@ std::shared_ptr<TreeVersion> GatherLayer::ShareTreeVersion(ClientId client, uint
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
-  if (request.IsById() && !directory_.IsLoaded())
+  if (held_gathers_.ShouldHold(uid, request))
     return held_gathers_.Add({handle, uid, std::move(request)});
+  return StartGather(handle, uid, std::move(request));
+}
+
+Result<> GatherLayer::StartGather(RequestHandle handle, uint32_t uid, GatherRequest request) {
   const Call* parent = request.parent_call_id == 0
                            ? nullptr
                            : server_.FindRunningCall(handle.client, request.parent_call_id);
@@ -122,15 +126,15 @@ bool GatherLayer::HandleGrant(HostId peer, const GrantFrame& frame) {
 }
 
 void GatherLayer::StartHeldGathers() {
-  while (!held_gathers_.IsEmpty()) {
-    auto [handle, uid, request] = held_gathers_.TakeFirst();
-    if (auto started = HandleRequest(handle, uid, std::move(request)); !started)
+  for (auto& [handle, uid, request] : held_gathers_.TakeReleased()) {
+    lead_.RestartAges(handle.client);
+    if (auto started = StartGather(handle, uid, std::move(request)); !started)
       services_.environment.SendReply(handle, std::move(started.error()));
   }
 }
 
 bool GatherLayer::Poll() {
-  if (!held_gathers_.IsEmpty() && directory_.IsLoaded()) StartHeldGathers();
+  if (!held_gathers_.IsEmpty()) StartHeldGathers();
   sender_.SendProposals();
   router_.SendProposals();
   server_.Poll();

@@ -26,7 +26,10 @@ class GatherLayer {
   void SetClientSlow(ClientId client, bool is_slow) { lead_.SetClientSlow(client, is_slow); }
   // A draining host refuses new calls. It still leads gathers.
   void SetDraining(bool is_draining) { server_.SetDraining(is_draining); }
-  void RefuseNewCalls() { server_.RefuseNewCalls(); }
+  void RefuseNewCalls() {
+    server_.RefuseNewCalls();
+    directory_.AnnounceStopping();
+  }
   [[nodiscard]] bool HasUnfinishedCalls() { return server_.HasUnfinishedCalls(); }
   [[nodiscard]] Time GetEarliestGatherStartTime() const { return lead_.GetEarliestStartTime(); }
   [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const {
@@ -60,18 +63,19 @@ class GatherLayer {
   // lead of its parent compares the choices of all siblings.
   std::shared_ptr<TreeVersion> ShareTreeVersion(ClientId client, uint32_t uid,
                                                 const GatherRequest& request);
+  Result<> StartGather(RequestHandle handle, uint32_t uid, GatherRequest request);
   void StartHeldGathers();
 
   NodeServices& services_;
   const Peers& peers_;
-  const Directory& directory_;
+  Directory& directory_;
   OutlierTable outliers_;
   SocketHealth socket_health_;
   MessageSender sender_;
   RequestRouter router_;
   CallServer server_;
   GatherLead lead_;
-  HeldGathers held_gathers_{services_};
+  HeldGathers held_gathers_{services_, directory_};
 };
 
 // A frame that only gathers use.

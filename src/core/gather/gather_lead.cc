@@ -24,9 +24,13 @@ Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
     // Callers learn of a host's removal late, and the other replicas can still answer.
     ReplicaList& replicas = request.shards[index];
     const HostId first_host = replicas.front();
+    const auto* const found = std::ranges::find_if(
+        replicas, [&](HostId host) { return directory_.MayContainHost(host); });
+    const HostId possible_host = found != replicas.end() ? *found : kUnknownHost;
     replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
                                   [&](HostId host) { return !directory_.ContainsHost(host); }),
                    replicas.end());
+    if (replicas.empty() && possible_host != kUnknownHost) replicas.push_back(possible_host);
     if (!replicas.empty()) continue;
     return MakeError(ErrorCode::kInvalidArgument,
                      "shards[{}] lists host {}, which is not in the cluster, and no other that is",
@@ -97,6 +101,10 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     ReportShedGather(services_, handle, query, request, *cause);
     return {};
   }
+  for (size_t index = 0; !request.IsById() && index < request.shards.size(); ++index) {
+    if (const HostId host = request.shards[index].front(); !directory_.ContainsHost(host))
+      unknown_shards_[id.GetKey()].emplace_back(index, host);
+  }
   request.shedding_rank = query.rank;
   request.parent_call_id = parent != nullptr ? parent->call_id : 0;
   if (parent != nullptr) request.is_hedge = parent->spare_reason == SpareReason::kHedge;
@@ -117,6 +125,21 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   gathers_.emplace(id.GetKey(), std::move(gather));
   ActivateGathers();
   return {};
+}
+
+void GatherLead::FailUnknownShards(Gather& gather) {
+  const auto found = unknown_shards_.find(gather.GetKey());
+  if (found == unknown_shards_.end()) return;
+  std::erase_if(found->second, [&](const auto& shard) {
+    const auto [index, host] = shard;
+    if (!gather.NeedsReply(host, index)) return false;
+    const std::string message =
+        fmt::format("host {} is not in the directory of host {}: it is down, cut off or no member",
+                    host, services_.options.host);
+    gather.HandleProgress(host, {gather.GetKey(), index, CallProgress::kFailed,
+                                 ErrorCode::kUnavailable, AsBytes(message)});
+    return true;
+  });
 }
 
 void GatherLead::UpdateNestedGathers(const ParentUpdate& update) {
@@ -231,7 +254,9 @@ bool GatherLead::Poll() {
   for (const CoflowKey key : resources_.changed_keys) {
     const auto found = gathers_.find(key);
     Gather& gather = *found->second;
+    if (!unknown_shards_.empty()) FailUnknownShards(gather);
     if (gather.Poll()) continue;
+    unknown_shards_.erase(key);
     gather_counts_.Remove(gather.GetCallerUid());
     shard_counts_.Remove(gather.GetCallerUid(), gather.GetShardCount());
     request_bytes_by_uid_[gather.GetCallerUid()] -= gather.SumRequestBytes();

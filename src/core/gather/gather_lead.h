@@ -24,6 +24,8 @@ class GatherLead {
   }
   // Cancels one gather of `client`, or all of them when it disconnects.
   void Cancel(ClientId client, std::optional<uint64_t> request_id);
+  // The time that the gathers of `client` have waited so far is no sign of an overload.
+  void RestartAges(ClientId client) { first_gather_times_.erase(client); }
   void SetClientSlow(ClientId client, bool is_slow);
   void HandleShutdown(HostId peer);
   // Tells the sender of a queued reply if no gather needs it, or if the caller is paused.
@@ -48,11 +50,13 @@ class GatherLead {
   [[nodiscard]] Time GetEarliestStartTime() const;
 
  private:
-  // Also removes the replicas that are not in the cluster.
+  // Also removes the replicas that are not in the cluster. A shard keeps one if all are unknown.
   [[nodiscard]] Result<> CheckRequest(uint32_t uid, GatherRequest& request) const;
   std::shared_ptr<ServiceHistory> GetHistory(ServiceNameView name);
   // For Query::age.
   Duration MeasureAge(ClientId client, const GatherRequest& request);
+  // Fails those shards of `unknown_shards_` that `gather` has requested.
+  void FailUnknownShards(Gather& gather);
   // Moves waiting gathers into the port's plan while it has room.
   void ActivateGathers();
   [[nodiscard]] bool HasPlanSlot(uint32_t uid, Time deadline);
@@ -67,6 +71,8 @@ class GatherLead {
   absl::btree_set<std::pair<uint64_t, CoflowKey>> nested_gathers_;  // By their parent's call id.
   absl::flat_hash_map<uint32_t, uint64_t> request_bytes_by_uid_;
   absl::flat_hash_map<ClientId, Time> first_gather_times_;
+  // The shard indexes and hosts of the gathers that name hosts without a record.
+  absl::flat_hash_map<CoflowKey, std::vector<std::pair<uint16_t, HostId>>> unknown_shards_;
   UserCounts gather_counts_{"running gathers"};
   UserCounts shard_counts_{"shards of running gathers"};
   uint64_t last_sequence_ = 0;

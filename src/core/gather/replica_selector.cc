@@ -163,9 +163,12 @@ std::optional<uint8_t> ReplicaSelector::SelectPreferred(const SelectionTerms& te
 }
 
 bool ReplicaSelector::CheckReachable(HostId host) {
-  if (!prober_.IsSilent(host)) return true;
-  ProbeSkippedHost(host);
-  return false;
+  if (prober_.IsSilent(host)) {
+    ProbeSkippedHost(host);
+    return false;
+  }
+  const PublishedHost* published = services_.published_hosts.Find(host);
+  return published == nullptr || !published->is_stopping;
 }
 
 Duration ReplicaSelector::GetDelay(ServiceKey service, HostId host) const {

@@ -1,0 +1,63 @@
+// What the directory shows of a host that starts, drains, stops or is removed.
+#include "directory/directory_fixture.h"
+
+namespace coflow {
+namespace {
+
+// K1858.
+TEST_F(DirectoryTest, ServiceCountsAsPublishedOnlyOnceTheOtherHostsHaveIt) {
+  Start({.listed_count = 3}, 20);
+  ServeOwnShards();
+  network->RunFor(5s);
+  Machine& joiner = GetMachine(10);
+  const auto is_published = [&] {
+    return joiner.GetNode().IsServicePublished(AddressedNetwork::kService);
+  };
+  joiner.Stop();
+  network->RunFor(100ms);
+  joiner.Join(&GetMachine(0));
+  ASSERT_TRUE(network->RunUntil(is_published, 3s));
+  EXPECT_TRUE(HasConverged());
+  Serve(10, {10, 100});
+  EXPECT_TRUE(is_published());
+}
+
+// K1773.
+TEST_F(DirectoryTest, DrainedJoinerStaysAJoiner) {
+  Start({.listed_count = 1}, 1);
+  GetMachine(1).GetMutableNode().SetDraining(true);
+  network->RunFor(100ms);
+  EXPECT_EQ(std::ranges::count_if(GetMachine(0).ListHosts(),
+                                  [](const ListedHost& host) { return host.record.is_joiner; }),
+            1);
+}
+
+// K1776.
+TEST_F(DirectoryTest, GathersAvoidAVersionThatOnlyAStoppingHostServes) {
+  Start({.listed_count = 3});
+  GetMachine(1).Serve({0}, "v1");
+  GetMachine(2).Serve({0}, "v2");
+  network->RunFor(1s);
+  GetMachine(2).GetMutableNode().RefuseNewCalls();
+  for (int count = 0; count < 20; ++count) {
+    network->RunFor(10ms);
+    const auto replies = GetMachine(0).Gather({0}, "query", 100ms);
+    network->RunFor(10ms);
+    ASSERT_EQ(SummarizeGather(*replies).replies[0], "v1/0/query");
+  }
+}
+
+// K1777.
+TEST_F(DirectoryTest, JoinersThatStopTogetherLeaveAtOnce) {
+  Start({.listed_count = 3}, 30);
+  ServeOwnShards();
+  network->RunFor(5s);
+  for (size_t index = 3; index < 33; ++index) GetMachine(index).GetMutableNode().RefuseNewCalls();
+  network->RunFor(300us);
+  for (size_t index = 3; index < 33; ++index) GetMachine(index).Stop();
+  network->RunFor(500ms);
+  EXPECT_TRUE(HasConverged()) << DescribeViews();
+}
+
+}  // namespace
+}  // namespace coflow
