@@ -88,6 +88,25 @@ TEST_F(ShardIdTest, QueuedCallsFollowTheirShardToAnotherHost) {
   EXPECT_EQ(old_process.call_count, 1);
 }
 
+// K1770.
+TEST_F(ShardIdTest, QueuedCallsLeaveAFullListOfReplicasForANewOne) {
+  StartCluster({.host_count = 10});
+  std::vector<Process*> old_processes;
+  for (HostId host = 1; host <= kMaxReplicaCount; ++host) {
+    old_processes.push_back(&Register(host, {.concurrency = 1, .shard_ids = {0}}));
+    old_processes.back()->handler_time = 3s;
+  }
+  GatherRequest request = MakeRequest({0});
+  request.timeout = 60s;
+  std::vector<Observation*> gathers(32);
+  for (Observation*& seen : gathers) seen = &Launch(request);
+  cluster->RunFor(1ms);
+  Register(9, {.shard_ids = {0}});
+  for (Process* process : old_processes)
+    ASSERT_TRUE(Update(*process, {.shard_ids = std::vector<uint64_t>()}));
+  for (Observation* seen : gathers) ExpectReplies(*seen, {0});
+}
+
 TEST_F(ShardIdTest, AnOutdatedDirectoryCostsAFailover) {
   StartCluster({.host_count = 3});
   Process& changed = Register(1, {.shard_ids = {0}, .version = "v1"});

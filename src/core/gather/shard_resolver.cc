@@ -30,6 +30,13 @@ Result<GatherVersion> ShardResolver::Resolve(GatherRequest& request,
   const ServiceKey key = ComputeServiceKey(owner_uid, request.service);
   Result<VersionChoice> choice =
       ChooseVersion(services_, selector_, service, key, request, *tree_version);
+  if (!choice && choice.error().code == ErrorCode::kNotFound) {
+    const bool is_unversioned = tree_version->GetBinding(key) == VersionBinding::kUnversioned;
+    const std::string version =
+        request.version.value_or(is_unversioned ? "" : tree_version->GetVersion());
+    return tl::unexpected(directory_.ExplainAbsence(std::move(choice.error()), owner_uid,
+                                                    request.service, version, std::nullopt));
+  }
   if (!choice) return tl::unexpected(std::move(choice.error()));
   request.served_version = choice->version;
   if (request.IsById()) {
@@ -99,22 +106,21 @@ ReplicaList ShardResolver::SampleReplicas(std::span<const HostId> hosts,
   return replicas;
 }
 
-void ShardResolver::AddNewReplicas(const GatherRequest& request, size_t shard_index,
-                                   ReplicaList& replicas) {
-  if (!request.IsById()) return;
-  for (const HostId host : FindReplicas(request, shard_index)) {
-    if (replicas.size() == kMaxReplicaCount) return;
-    if (std::ranges::count(replicas, host) == 0) replicas.push_back(host);
-  }
-}
-
 Result<> ShardResolver::CheckServed(const GatherRequest& request, size_t shard_index) {
   if (!request.IsById() || !FindReplicas(request, shard_index).empty()) return {};
   const std::string version = request.served_version.value_or("");
-  return MakeError(ErrorCode::kNotFound, "no host serves shard {} of service {:?}{} for uid {}",
-                   request.shard_ids[shard_index], request.service,
-                   version.empty() ? "" : fmt::format(" version {:?}", version),
-                   request.service_owner_uid.value_or(0));
+  const uint32_t owner_uid = request.service_owner_uid.value_or(0);
+  const uint64_t shard_id = request.shard_ids[shard_index];
+  Error not_found{
+      ErrorCode::kNotFound,
+      fmt::format("no host serves shard {} of service {:?}{} for uid {}", shard_id, request.service,
+                  version.empty() ? "" : fmt::format(" version {:?}", version), owner_uid)};
+  // A gather that has found no replica at all has chosen no version.
+  const bool has_version =
+      request.version || directory_.FindService(owner_uid, request.service) != nullptr;
+  return tl::unexpected(directory_.ExplainAbsence(
+      std::move(not_found), owner_uid, request.service,
+      has_version ? std::optional<std::string_view>(version) : std::nullopt, shard_id));
 }
 
 }  // namespace coflow

@@ -17,10 +17,8 @@ class ShardResolver {
   // unless the caller has named another version.
   //
   // A shard that no host serves gets this host as its replica, which refuses the call. So it takes
-  // the path of any other failed shard, which includes AddNewReplicas.
+  // the path of any other failed shard, which includes ShardTable::AddNewReplicas.
   Result<GatherVersion> Resolve(GatherRequest& request, std::shared_ptr<TreeVersion> tree_version);
-  // Appends the replicas that the shard has got since Resolve, as far as `replicas` has room.
-  void AddNewReplicas(const GatherRequest& request, size_t shard_index, ReplicaList& replicas);
   // Succeeds if the gather is by host, or some host serves the shard.
   Result<> CheckServed(const GatherRequest& request, size_t shard_index);
   // The hosts that serve the shard now, with the gather's version or with kAnyVersion.

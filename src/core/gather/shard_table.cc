@@ -192,10 +192,41 @@ void ShardTable::UpdateZoneRoundTrip(Shard& shard, std::optional<Duration> sampl
   shard.zone_round_trip = distances.GetRoundTrip(shard.host);
 }
 
-void ShardTable::AddNewReplicas(const Shard& shard, ShardResolver& resolver,
+void ShardTable::AddNewReplicas(Shard& shard, ShardResolver& resolver,
                                 const GatherRequest& request) {
-  resolver.AddNewReplicas(request, shard.index, replicas_[shard.index]);
-  has_replicas_ |= replicas_[shard.index].size() > 1;
+  if (!request.IsById()) return;
+  ReplicaList& replicas = replicas_[shard.index];
+  ReplicaList unlisted_hosts;
+  for (const HostId host : resolver.FindReplicas(request, shard.index)) {
+    if (std::ranges::count(replicas, host) == 0)
+      (replicas.size() < kMaxReplicaCount ? replicas : unlisted_hosts).push_back(host);
+  }
+  has_replicas_ |= replicas.size() > 1;
+  // A replaced host may still be in the directory, so the number of replacements is limited.
+  const ReplicaSet used_replicas =
+      shard.failed_replicas | shard.left_replicas | GetReplicaSet(shard, shard.host);
+  if (unlisted_hosts.empty() || HasReplicaOutside(shard, used_replicas) ||
+      shard.replaced_count == kMaxReplicaCount) {
+    return;
+  }
+  ReplaceFailedReplica(
+      shard, unlisted_hosts[(replica_offset_ + shard.replaced_count) % unlisted_hosts.size()]);
+}
+
+void ShardTable::ReplaceFailedReplica(Shard& shard, HostId host) {
+  ReplicaSet replaceable = shard.failed_replicas & ~shard.crashed_replicas;
+  for (const HostId kept_host : {shard.host, shard.first_host, shard.hedge_host})
+    replaceable &= ~GetReplicaSet(shard, kept_host);
+  if (replaceable == 0) return;
+  const int index = std::countr_zero(replaceable);
+  replicas_[shard.index][index] = host;
+  ++shard.replaced_count;
+  responded_count_ -= shard.responding_replicas == 1 << index;
+  for (ReplicaSet* set :
+       {&shard.chosen_replicas, &shard.rejecting_replicas, &shard.declining_replicas,
+        &shard.left_replicas, &shard.responding_replicas, &shard.failed_replicas}) {
+    *set &= ~(1 << index);
+  }
 }
 
 ReplicaList ShardTable::ListReplicas(const Shard& shard, ReplicaSet set) const {

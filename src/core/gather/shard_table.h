@@ -88,6 +88,7 @@ struct Shard {
   bool is_transfer_slow = false;   // Another replica's reply may replace the arriving one.
   bool is_dropped = false;         // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
+  uint8_t replaced_count = 0;    // Of the failed replicas that have given their index to new ones.
   bool has_second_pass = false;  // Replicas that had failed have been asked again.
   bool is_relayed = false;       // The first grant went through another host.
   bool needs_body = true;        // `host` is not known to have been sent the request's body.
@@ -146,7 +147,7 @@ class ShardTable {
     if (!preferences_.empty() && host == shard.host) UpdateZoneRoundTrip(shard, round_trip);
   }
   // Call when a replica has failed the shard, which may have moved since the gather started.
-  void AddNewReplicas(const Shard& shard, ShardResolver& resolver, const GatherRequest& request);
+  void AddNewReplicas(Shard& shard, ShardResolver& resolver, const GatherRequest& request);
   // `host` has said that it has the call.
   void RecordResponse(Shard& shard, HostId host) {
     responded_count_ += shard.responding_replicas == 0;
@@ -216,6 +217,8 @@ class ShardTable {
   }
 
  private:
+  // Gives the index of a replica that has failed the call to `host`, if there is one.
+  void ReplaceFailedReplica(Shard& shard, HostId host);
   void UpdateZoneRoundTrip(Shard& shard, std::optional<Duration> sample);
 
   SelectionTerms terms_;
