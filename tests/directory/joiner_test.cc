@@ -193,6 +193,18 @@ TEST_P(JoinerFaultTest, JoinersThatPickOneIdGetOnlyTheirOwnReplies) {
   ExpectRecovery();
 }
 
+// Both ask both seeds while those load, so each seed verifies them in turn.
+TEST_P(JoinerFaultTest, JoinersThatPickOneIdWhileTheirSeedsLoadSettleAtOnce) {
+  network.emplace(AddressedNetworkOptions{.seed = GetParam(), .listed_count = 4});
+  for (size_t index = 0; index < 2; ++index) {
+    Machine& machine = network->AddMachine();
+    machine.Join(&GetMachine(index), 40'000);
+    machine.ContactSeed(GetMachine(1 - index));
+  }
+  ServeOwnShards();
+  EXPECT_TRUE(WaitUntilConverged(900ms)) << DescribeViews();
+}
+
 TEST_P(JoinerFaultTest, DirectoryConvergesAfterRandomFaults) {
   constexpr size_t kListedCount = 8;
   Start({.seed = GetParam(), .listed_count = kListedCount, .loss = 0.01}, 16);

@@ -80,10 +80,14 @@ void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
   if (peers_.HasCapability(peer, Capability::kActiveDirectory)) Activate(peer);
   has_restarted ? pusher_.HandleRestart(peer) : loader_.HandleNewPeer(peer);
   if (is_active_) ExpectHost(peer);
-  // Two joiners with one id displace each other's verification, which loses their other frames.
+  if (services_.options.membership->Contains(peer)) return;
+  // Two joiners with one id displace each other's verification, which loses their other frames. So
+  // this host fetches the record of one, and shows it to the other.
   const StoredRecord* stored = store_.Find(peer);
-  if (stored != nullptr && stored->version.boot_id != peers_.GetBootId(peer) &&
-      !services_.options.membership->Contains(peer)) {
+  if (stored == nullptr) {
+    if (has_restarted && !puller_.IsPulling())
+      puller_.StartPull(peer, BucketSet{1} << peer % kBucketCount);
+  } else if (stored->version.boot_id != peers_.GetBootId(peer)) {
     CorrectPeer(peer, {});
   }
 }
