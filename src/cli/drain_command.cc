@@ -1,4 +1,3 @@
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,9 +6,9 @@
 #include "base/error.h"
 #include "cli/admin.h"
 #include "cli/description.h"
-#include "cli/host_reports.h"
 #include "cli/progress.h"
 #include "cli/quantity.h"
+#include "cli/rack_hosts.h"
 #include "core/counters.h"
 
 namespace coflow {
@@ -23,6 +22,7 @@ constexpr Duration kRemoteTimeout = std::chrono::seconds(2);
 struct DrainingHost {
   std::string name;
   std::optional<HostReport> report;  // Absent while the host is silent.
+  bool is_joiner = false;
   bool has_started = false;
   int64_t cutoff_uptime_ns = INT64_MAX;
 
@@ -96,22 +96,20 @@ class RackCommand : public DaemonCommand {
     DaemonCommand::AddOptions(app);
   }
 
-  // Returns the names by id.
-  Result<std::map<HostId, std::string>> SelectHosts(AdminClient& admin,
-                                                    const nlohmann::json& info) const {
-    std::map<HostId, std::string> names;
-    if (!rack_) {
-      names[info.at("host_id")] = info.at("host_name");
-      return names;
-    }
-    const auto hosts = ListLabelledHosts(admin);
-    if (!hosts) return tl::unexpected(hosts.error());
-    for (const LabelledHost& host : *hosts) {
-      if (!host.rack.empty() && absl::EqualsIgnoreCase(host.rack, *rack_))
-        names[host.id] = host.name;
-    }
-    if (!names.empty()) return names;
-    return MakeError(ErrorCode::kNotFound, "the daemon has loaded no host with rack {:?}", *rack_);
+  Result<RackHosts> SelectHosts(AdminClient& admin, const nlohmann::json& info) const {
+    if (rack_) return ListRackHosts(admin, info, *rack_);
+    RackHosts hosts;
+    hosts.names[info.at("host_id")] = info.at("host_name");
+    return hosts;
+  }
+
+  // Fails if the rack has no hosts, or can have others than `hosts`.
+  Result<> CheckSelection(HostReporter& reporter, const RackHosts& hosts) const {
+    if (!rack_) return {};
+    return CheckRackLabels(reporter, hosts).and_then([&]() -> Result<> {
+      if (!hosts.names.empty()) return {};
+      return MakeError(ErrorCode::kNotFound, "the daemon knows no host with rack {:?}", *rack_);
+    });
   }
 
   std::optional<std::string> rack_;
@@ -128,7 +126,8 @@ class DrainCommand final : public RackCommand {
         "is released, and other hosts have taken over its second copies and its witness role.\n"
         "The host can then be removed. The exit status is 11 if work remains at the timeout,\n"
         "and 8 at once if another host would be left without a witness, or lacks the quorum to\n"
-        "replace this one.\n"
+        "replace this one. --rack includes the joiners, and gives 8 while the hosts' labels "
+        "differ.\n"
         "Needs root or the daemon's user.");
   }
 
@@ -139,6 +138,27 @@ class DrainCommand final : public RackCommand {
       if (auto applied = hosts_.at(id).ApplyReport(report); !applied) return applied;
     }
     return {};
+  }
+
+  // Hosts can join the rack during the drain, and a joiner that stops leaves the cluster.
+  Result<> UpdateHosts(AdminClient& admin, HostReporter& reporter, bool checks_labels) {
+    const Result<RackHosts> selection =
+        ExecuteAdmin(admin, AdminCommand::kGetInfo).and_then([&](const nlohmann::json& info) {
+          return SelectHosts(admin, info);
+        });
+    if (!selection) return tl::unexpected(selection.error());
+    std::erase_if(hosts_, [&](const auto& entry) {
+      return entry.second.is_joiner && !selection->names.contains(entry.first);
+    });
+    AddHosts(*selection);
+    return checks_labels ? CheckRackLabels(reporter, *selection) : Result<>();
+  }
+
+  void AddHosts(const RackHosts& selection) {
+    for (const auto& [id, name] : selection.names) {
+      hosts_[id].name = name;
+      hosts_[id].is_joiner = selection.joiner_ids.contains(id);
+    }
   }
 
   // Also starts the drain of each host that has not responded so far.
@@ -169,10 +189,13 @@ class DrainCommand final : public RackCommand {
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
                                const Output& output) override {
-    const auto names = SelectHosts(admin, info);
-    if (!names) return tl::unexpected(names.error());
-    for (const auto& [id, name] : *names) hosts_[id].name = name;
     HostReporter reporter(admin, info.at("host_id"), kRemoteTimeout);
+    const Result<RackHosts> selection = SelectHosts(admin, info);
+    if (auto checked = selection.and_then(
+            [&](const RackHosts& hosts) { return CheckSelection(reporter, hosts); });
+        !checked)
+      return tl::unexpected(checked.error());
+    AddHosts(*selection);
     if (auto started = SampleHosts(reporter, /*is_confirmed=*/false); !started)
       return tl::unexpected(started.error());
     const Time deadline = Clock::now() + timeout_;
@@ -181,6 +204,12 @@ class DrainCommand final : public RackCommand {
     while (true) {
       // The hosts that have taken over may have failed since, so the last sample confirms them.
       const bool is_confirmed = CountItems() == 0;
+      const bool has_silent_joiner = std::ranges::any_of(
+          hosts_, [](const auto& entry) { return entry.second.is_joiner && !entry.second.report; });
+      if (rack_ && (is_confirmed || has_silent_joiner)) {
+        if (auto updated = UpdateHosts(admin, reporter, /*checks_labels=*/is_confirmed); !updated)
+          return tl::unexpected(updated.error());
+      }
       if (auto sampled = SampleHosts(reporter, is_confirmed); !sampled)
         return tl::unexpected(sampled.error());
       if (CountItems() == 0 ? is_confirmed : Clock::now() >= deadline) break;
@@ -211,17 +240,19 @@ class DrainCommand final : public RackCommand {
 class UndrainCommand final : public RackCommand {
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
                                const Output& output) override {
-    const auto names = SelectHosts(admin, info);
-    if (!names) return tl::unexpected(names.error());
+    const Result<RackHosts> selection = SelectHosts(admin, info);
+    if (!selection) return tl::unexpected(selection.error());
     std::vector<HostId> ids;
-    for (const auto& [id, name] : *names) ids.push_back(id);
-    const auto reports = HostReporter(admin, info.at("host_id"), kRemoteTimeout)
-                             .CollectReports(ids, HostAction::kUndrain);
+    for (const auto& [id, name] : selection->names) ids.push_back(id);
+    HostReporter reporter(admin, info.at("host_id"), kRemoteTimeout);
+    const auto reports = reporter.CollectReports(ids, HostAction::kUndrain);
     if (!reports) return tl::unexpected(reports.error());
+    if (auto checked = CheckSelection(reporter, *selection); !checked)
+      return tl::unexpected(checked.error());
     nlohmann::json results = nlohmann::json::array();
     std::string text;
     std::vector<std::string> silent_hosts;
-    for (const auto& [id, name] : *names) {
+    for (const auto& [id, name] : selection->names) {
       if (!reports->contains(id)) silent_hosts.push_back(name);
       results.push_back({{"host", name}, {"is_draining", false}});
       text += name + ": serving\n";

@@ -1,5 +1,6 @@
 // The commands that act on a rack, or report on the racks.
 #include "cli/fixture.h"
+#include "coflow/client.h"
 #include "config/cluster_config.h"
 #include "doctor/checks.h"
 
@@ -80,6 +81,51 @@ TEST_F(CliRackTest, DrainsAndUndrainsARackFromAnyHost) {
   const ProcessResult unfinished = RunOn(0, {"drain", "--rack", "rack0", "--timeout", "0"});
   EXPECT_THAT(unfinished, ExitsWith(ExitCode::kCheckFailed));
   EXPECT_THAT(unfinished.output, HasSubstr("host0: still draining"));
+}
+
+// K1744.
+TEST_F(CliRackTest, DrainIncludesTheJoinersAndRunsOnOne) {
+  const ClusterConfig config = LoadClusterConfig(cluster_->GetClusterFile()).value();
+  const std::string socket_path = directory_ / "joiner.sock";
+  const auto joiner = Client::JoinCluster({.seeds = config.hosts.at(0).address,
+                                           .key_file = config.GetKeyFilePath(),
+                                           .name = "joiner",
+                                           .rack = "rack1",
+                                           .bind_address = "127.0.0.1",
+                                           .socket_path = socket_path})
+                          .value();
+  const auto run_on_joiner = [&](Arguments arguments) {
+    arguments.insert(arguments.end(), {"--socket", socket_path, "--json"});
+    return RunCli(std::move(arguments));
+  };
+  ASSERT_TRUE(WaitUntil([&] {
+    return RunOn(0, {"hosts"}).output.find("joiner") != std::string::npos &&
+           joiner->ListHosts().value().size() == 7;
+  }));
+  const ProcessResult drained = RunOn(0, {"drain", "--rack", "rack1", "--json"});
+  ASSERT_THAT(drained, Succeeds());
+  EXPECT_EQ(drained.ParseJson()["hosts"].size(), 3) << drained.output << RunOn(0, {"hosts"}).output;
+  EXPECT_EQ(run_on_joiner({"status"}).ParseJson()["is_draining"], true);
+  EXPECT_TRUE(WaitUntil([&] {
+    return run_on_joiner({"undrain", "--rack", "rack1"}).code == ExitCode::kSuccess;
+  }));
+  EXPECT_EQ(run_on_joiner({"status"}).ParseJson()["is_draining"], false);
+  EXPECT_EQ(GetMetrics(3)["process"]["is_draining"], 0);
+}
+
+// K1752. Only the relabelled host has reloaded at first.
+TEST_F(CliRackTest, DrainFailsUntilEveryHostHasTheSameLabels) {
+  ClusterConfig config = LoadClusterConfig(cluster_->GetClusterFile()).value();
+  config.hosts[5].labels = config.hosts[3].labels;
+  ASSERT_TRUE(SaveClusterConfig(config, cluster_->GetClusterFile()));
+  ASSERT_THAT(RunOn(5, {"reload"}), Succeeds());
+  ASSERT_TRUE(WaitForRackFinding("host5: other rack or zone labels"));
+  EXPECT_THAT(RunOn(0, {"drain", "--rack", "rack1"}), ExitsWith(ExitCode::kConflict));
+  EXPECT_EQ(GetMetrics(3)["process"]["is_draining"], 0);
+  for (const HostId host : cluster_->GetHosts()) ASSERT_THAT(RunOn(host, {"reload"}), Succeeds());
+  const ProcessResult drained = RunOn(0, {"drain", "--rack", "rack1", "--json"});
+  ASSERT_THAT(drained, Succeeds());
+  EXPECT_EQ(drained.ParseJson()["hosts"].size(), 3) << drained.output << RunOn(0, {"hosts"}).output;
 }
 
 TEST_F(CliRackTest, AReloadAppliesLabelsAndDoctorComparesThem) {

@@ -247,6 +247,21 @@ class CliOrphanTest : public CliRemedyTest {
   std::vector<std::string> specs;
 };
 
+// K1743.
+TEST_F(CliRemedyTest, OrphanCommandsFailWhileAHostWithFlowsHasNoQuorum) {
+  StoreFlow("unreleased", 0);
+  for (const HostId host : {0, 2}) cluster_->KillHost(host);
+  StartHosts({0});
+  EXPECT_THAT(GetFinding(0, "orphans"), HasSubstr("warning"));
+  CliProcess list = StartOn(0, {"orphans", "list"});
+  CliProcess prune = StartOn(0, {"orphans", "prune", "--all"});
+  EXPECT_THAT(RunOn(0, {"orphans", "list", "--receiver", "1"}), Succeeds());
+  EXPECT_THAT(list.Wait(), ExitsWith(ExitCode::kUnavailable));
+  EXPECT_THAT(prune.Wait(), ExitsWith(ExitCode::kUnavailable));
+  StartHosts({2});
+  EXPECT_TRUE(WaitUntil([&] { return RunOn(0, {"orphans", "list"}).code == ExitCode::kSuccess; }));
+}
+
 TEST_F(CliOrphanTest, ExportsEveryByteAndKeepsTheOrphans) {
   EXPECT_THAT(GetFinding(1, "orphans"), HasSubstr("warning: See `coflow orphans list`"));
   EXPECT_THAT(RunOn(1, {"orphans", "list"}).output, HasSubstr("receiver_removed"));
