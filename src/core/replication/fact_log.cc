@@ -195,9 +195,9 @@ void FactLog::WaitUntilCommitted(std::optional<Duration> sync_delay,
     deferred_calls_.emplace_back([=, this] { WaitUntilCommitted(sync_delay, callback); });
     return;
   }
-  Waiter waiter{last_sequence_, services_.now, false, std::move(callback)};
+  Waiter waiter{last_sequence_, services_.now, std::nullopt, std::move(callback)};
   if (sync_delay && committed_sequence_ < last_sequence_) {
-    waiter.is_latency_sample = *sync_delay == 0s;
+    if (*sync_delay == 0s) waiter.sample = commit_latency_.StartSample(services_.now);
     RequestWitnessSyncs(*sync_delay);
   }
   log_.WaitUntilDurable(sync_delay, [this, waiter = std::move(waiter)]() mutable {
@@ -213,7 +213,8 @@ void FactLog::WaitUntilReplicated(std::optional<Duration> sync_delay,
     return;
   }
   if (sync_delay && committed_sequence_ < last_sequence_) RequestWitnessSyncs(*sync_delay);
-  replication_waiters_.push_back({last_sequence_, services_.now, false, std::move(callback)});
+  replication_waiters_.push_back(
+      {last_sequence_, services_.now, std::nullopt, std::move(callback)});
   HandleProgress();
 }
 
@@ -231,7 +232,7 @@ void FactLog::RequestWitnessSyncs(Duration sync_delay) {
     if (!can_defer || link.host != deferred_witness_) link.stream.RequestSync(sync_delay);
   }
   if (!can_defer) return;
-  const Time hedge_time = services_.now + sync_delay + 2 * commit_latency_;
+  const Time hedge_time = services_.now + sync_delay + 2 * GetCommitLatency();
   hedge_times_.emplace(hedge_time, last_sequence_);
   hedge_timer_.SetIfEarlier(hedge_time);
 }
@@ -277,11 +278,7 @@ void FactLog::RunWaiters(std::deque<Waiter>& waiters) {
   while (!waiters.empty() && waiters.front().sequence <= committed_sequence_) {
     const Waiter waiter = std::move(waiters.front());
     waiters.pop_front();
-    if (waiter.is_latency_sample) {
-      const Duration latency = services_.now - waiter.start_time;
-      commit_latency_ +=
-          (std::min<Duration>(latency, 4 * commit_latency_ + 100us) - commit_latency_) / 8;
-    }
+    if (waiter.sample) commit_latency_.FinishSample(*waiter.sample, services_.now);
     waiter.callback();
   }
 }
@@ -501,7 +498,7 @@ void FactLog::AddGauges(NodeMetrics& metrics) const {
       is_draining_ && std::ranges::any_of(group_.GetLinks(), [](const WitnessLink& link) {
         return link.stream.HasUnsyncedValue();
       });
-  metrics.commit_latency_ns = commit_latency_.count();
+  metrics.commit_latency_ns = GetCommitLatency().count();
 }
 
 // A witness read its clock before the reading arrived, so the result is not later than `time`.

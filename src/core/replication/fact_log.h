@@ -120,7 +120,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   [[nodiscard]] std::optional<Error> GetFencingError() const;
 
   // The smoothed latency of a commit without a sync delay.
-  [[nodiscard]] Duration GetCommitLatency() const { return commit_latency_; }
+  [[nodiscard]] Duration GetCommitLatency() const { return commit_latency_.GetLatency(); }
   // Whether commits progress, but a new one would wait behind many changes.
   [[nodiscard]] bool IsBacklogged() const;
   // The cause, if new coflows should be refused because their facts could not be committed.
@@ -145,7 +145,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   struct Waiter {
     uint64_t sequence;
     Time start_time;
-    bool is_latency_sample;
+    std::optional<LatencyEstimate::Sample> sample;
     std::function<void()> callback;
   };
 
@@ -223,7 +223,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   // When the deferred witness is asked to sync too, unless the sequence is committed by then.
   absl::btree_set<std::pair<Time, uint64_t>> hedge_times_;
   HostId deferred_witness_ = kUnknownHost;
-  Duration commit_latency_;
+  LatencyEstimate commit_latency_;
   uint64_t clock_id_sum_ = 0;
   Timer progress_timer_;
   Timer hedge_timer_;

@@ -9,7 +9,7 @@ LogWriter::LogWriter(NodeServices& services, Store& store)
 
 void LogWriter::WaitUntilDurable(std::optional<Duration> sync_delay,
                                  std::function<void()> callback) {
-  std::optional<Time> sync_time;
+  std::optional<LatencyEstimate::Sample> sample;
   if (sync_delay && store_.GetDurableSequence() < store_.GetAppendedSequence()) {
     if (*sync_delay > 0s) {
       sync_timer_.SetIfEarlier(services_.now + *sync_delay);
@@ -17,10 +17,10 @@ void LogWriter::WaitUntilDurable(std::optional<Duration> sync_delay,
       sync_timer_.Stop();
       store_.RequestSync();
       // An earlier record may be in a sync that has already started, and would end too soon.
-      if (append_time_ == services_.now) sync_time = services_.now;
+      if (append_time_ == services_.now) sample = sync_latency_.StartSample(services_.now);
     }
   }
-  waiters_.push_back({store_.GetAppendedSequence(), sync_time, std::move(callback)});
+  waiters_.push_back({store_.GetAppendedSequence(), sample, std::move(callback)});
 }
 
 bool LogWriter::RunCallbacks() {
@@ -28,15 +28,16 @@ bool LogWriter::RunCallbacks() {
   while (!waiters_.empty() && waiters_.front().sequence <= store_.GetDurableSequence()) {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
-    if (waiter.sync_time) AddSyncSample(services_.now - *waiter.sync_time);
+    if (waiter.sample) AddSyncSample(*waiter.sample);
     waiter.callback();
     has_run = true;
   }
   return has_run;
 }
 
-void LogWriter::AddSyncSample(Duration latency) {
-  sync_latency_ += (std::min<Duration>(latency, 4 * sync_latency_ + 100us) - sync_latency_) / 8;
+void LogWriter::AddSyncSample(const LatencyEstimate::Sample& sample) {
+  const Duration latency = services_.now - sample.start_time;
+  sync_latency_.FinishSample(sample, services_.now);
   // The minimum rises slowly, to follow a device that has become slower.
   min_sync_latency_ = std::min(latency, min_sync_latency_ + min_sync_latency_ / 1024);
   max_queueing_time_ = std::max(max_queueing_time_, latency - 2 * min_sync_latency_);

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "core/replication/latency_estimate.h"
 #include "core/services.h"
 #include "store/store.h"
 #include "wire/records.h"
@@ -41,9 +42,9 @@ class LogWriter {
   // Returns true if a callback ran.
   bool RunCallbacks();
 
-  [[nodiscard]] Duration GetSyncLatency() const { return sync_latency_; }
+  [[nodiscard]] Duration GetSyncLatency() const { return sync_latency_.GetLatency(); }
   [[nodiscard]] Duration GetMinSyncLatency() const {
-    return std::min(min_sync_latency_, sync_latency_);
+    return std::min(min_sync_latency_, GetSyncLatency());
   }
   // The most by which a sync exceeded the device's least latency, since the last call.
   Duration TakeMaxQueueingTime() { return std::exchange(max_queueing_time_, {}); }
@@ -52,16 +53,16 @@ class LogWriter {
  private:
   struct Waiter {
     LogSequence sequence;
-    std::optional<Time> sync_time;
+    std::optional<LatencyEstimate::Sample> sample;
     std::function<void()> callback;
   };
 
-  void AddSyncSample(Duration latency);
+  void AddSyncSample(const LatencyEstimate::Sample& sample);
 
   NodeServices& services_;
   Store& store_;
   std::deque<Waiter> waiters_;
-  Duration sync_latency_ = 300us;
+  LatencyEstimate sync_latency_{300us};
   Duration min_sync_latency_ = 1s;
   Time append_time_;
   Duration max_queueing_time_{};
