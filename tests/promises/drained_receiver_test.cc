@@ -1,5 +1,6 @@
 // A lead's drain waits for a receiver that has left the cluster file only if that lacks the
 // success.
+#include "core/replication/candidate_order.h"
 #include "promises/quorum_fixture.h"
 
 namespace coflow {
@@ -47,6 +48,32 @@ TEST_F(DrainedReceiverTest, RestartedLeadDrainsAfterTheReceiverHasLeft) {
     cluster->RunFor(2s);
     EXPECT_TRUE(DrainLead());
   }
+}
+
+// U45.
+TEST_F(DrainedReceiverTest, LeadFindsADeputyBeyondTheFirstCandidates) {
+  StartCluster(32);
+  NodeOptions options;
+  options.membership = std::make_shared<Membership>(GetHost(0).GetMembership());
+  const std::vector<HostId> candidates =
+      ListLikelyVoters(options, kReceiver, kVoterCount, [](HostId /*host*/) { return true; });
+  HostId lead = 0;
+  while (lead == kReceiver || std::ranges::count(candidates, lead) > 0) ++lead;
+  for (const HostId host : candidates) {
+    GetHost(host).Kill();
+    cluster->RunFor(15s);
+  }
+  DropFrames<StatusAckFrame>(INT_MAX,
+                             [](const StatusAckFrame& frame) { return frame.outcome.IsSuccess(); });
+  const Coflow coflow = Launch(lead, {.timeout = 5s, .flows = {{0, kReceiver, lead}}}, kFlowBytes);
+  ExpectOnTime(coflow);
+  ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  GetHost(kReceiver).Kill();
+  cluster->OmitMembers({kReceiver});
+  ASSERT_GT(GetHost(lead).GetMetrics().unrecorded_outcomes, 0U);
+  GetHost(lead).SetDraining(true);
+  EXPECT_TRUE(
+      cluster->RunUntil([&] { return GetHost(lead).GetMetrics().unrecorded_outcomes == 0; }, 120s));
 }
 
 TEST_F(DrainedReceiverTest, OmittedReceiverThatLacksTheSuccessIsAwaited) {

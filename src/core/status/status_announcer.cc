@@ -1,5 +1,7 @@
 #include "core/status/status_announcer.h"
 
+#include <bit>
+
 #include "core/replication/log_writer.h"
 #include "core/replication/witness_search.h"
 #include "core/status/timing.h"
@@ -97,8 +99,18 @@ void StatusAnnouncer::QueryDeputy(CoflowKey key, HostId receiver, bool is_runnin
   const auto has_run = [&](HostId host) {
     return host == services_.options.host || peers_.GetBootId(host) != 0;
   };
-  for (const HostId host : ListLikelyVoters(services_.options, receiver, kVoterCount, has_run))
-    transmitter_.Post(host, frame, kPacedDelay);
+  std::vector<HostId> hosts = ListLikelyVoters(services_.options, receiver, kVoterCount, has_run);
+  // If those are down, the witnesses are later candidates. So each query also goes to a range at a
+  // random offset, of which each power of two is equally likely.
+  const HashOrder order(*services_.options.membership, receiver);
+  const auto bit_count = static_cast<size_t>(std::bit_width(order.GetEndOffset()));
+  const size_t max_offset = size_t{1} << (services_.random() % bit_count);
+  size_t count = 0;
+  order.VisitHosts(services_.random() % max_offset, [&](HostId host) {
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+    return ++count < kVoterCount;
+  });
+  for (const HostId host : hosts) transmitter_.Post(host, frame, kPacedDelay);
 }
 
 size_t StatusAnnouncer::CountUnacknowledgedSuccesses() const {
