@@ -67,6 +67,9 @@ class FaultyFileSystem final : public FileSystem {
   Result<InodeIdentity> GetInodeIdentity(const std::string& name) override {
     return file_system_->GetInodeIdentity(name);
   }
+  bool IsUnmodifiedCopy(const std::string& name) override {
+    return file_system_->IsUnmodifiedCopy(name);
+  }
   bool SyncAllFiles() override { return file_system_->SyncAllFiles(); }
   Result<> CheckSegments() override { return file_system_->CheckSegments(); }
   Result<> VerifyModifiedSegments(const SegmentVerifier& verifier) override {

@@ -191,7 +191,8 @@ DirectoryOrigin DirectoryIdWriter::Start(const std::optional<DirectoryIdRecord>&
   if (log_origin.active_format_version == 0) {
     origin = DirectoryOrigin::kCreated;
   } else if (log_origin.active_format_version < kFirstVersionWithId) {
-    origin = DirectoryOrigin::kUpgraded;
+    // A backup from before the upgrade has no id file to compare.
+    if (!log_origin.is_active_segment_copied) origin = DirectoryOrigin::kUpgraded;
   } else if (recorded && HasReached(position, recorded->position)) {
     origin = DirectoryOrigin::kKept;
   }

@@ -83,6 +83,9 @@ class FileSystem {
   virtual Result<> SyncDirectory() = 0;
   // The name "." is the directory itself.
   virtual Result<InodeIdentity> GetInodeIdentity(const std::string& name) = 0;
+  // Whether the file was created after its last modification, as by `cp -a`, `tar` or `rsync -a`.
+  // False if that is unknown.
+  virtual bool IsUnmodifiedCopy(const std::string& /*name*/) { return false; }
   // Makes every file durable in one call. Returns false if that is not supported, or has failed.
   virtual bool SyncAllFiles() { return false; }
   // Fails with kDataLoss if another process has removed, replaced or truncated a log segment.

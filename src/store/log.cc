@@ -95,6 +95,7 @@ Log::Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const Stor
       write_offset_(GetActiveSegment().end),
       frame_number_(recovered.last_frame_number),
       appended_sequence_(recovered.last_sequence),
+      last_written_sequence_(recovered.last_sequence),
       durable_sequence_(recovered.last_sequence) {
   if (recovered.last_frame_offset)
     last_synced_frame_ = FrameLocation{active_, *recovered.last_frame_offset};
@@ -192,6 +193,7 @@ void Log::StartOrdinaryWrite(bool should_sync) {
     }
     AddChange(frame, std::move(queue_.front()));
   }
+  AddLastSequence(frame);
   task->keeps_error = IsDiskFull() && !queue_.empty();
   write_offset_ = task->GetEnd();
   const bool completes_request = requested_sequence_ > durable_sequence_ &&
@@ -234,6 +236,7 @@ void Log::AddChange(OutputFrame& frame, Change change) {
 }
 
 void Log::MarkWritten(Change change) {
+  last_written_sequence_ = std::max(last_written_sequence_, change.sequence);
   queued_bytes_ -= change.GetStoredSize();
   written_bytes_ += change.GetStoredSize();
   unsynced_.changes.push_back(std::move(change));

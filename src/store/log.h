@@ -151,6 +151,8 @@ class Log {
   void AddCompaction(OutputFrame& frame, uint64_t byte_budget);
   void AddRelocation(OutputFrame& frame, const RecordRef& record);
   void AddRetirement(OutputFrame& frame, uint64_t segment_index);
+  // Call after the frame's other entries.
+  void AddLastSequence(OutputFrame& frame) const;
   void RetireSegment(uint64_t segment_index);
 
   // log_reclaim.cc
@@ -194,6 +196,7 @@ class Log {
   uint64_t queued_bytes_ = 0;
   uint64_t written_bytes_ = 0;  // Of `unsynced_.changes`.
   LogSequence appended_sequence_;
+  LogSequence last_written_sequence_;  // The highest of any frame.
   LogSequence durable_sequence_;
   LogSequence requested_sequence_ = 0;
   bool is_writing_ = false;

@@ -190,6 +190,14 @@ void Log::AddRetirement(OutputFrame& frame, uint64_t segment_index) {
   unsynced_.retired_segments.push_back(segment_index);
 }
 
+// A retired segment can have the only entry with the last sequence, which the next recovery must
+// find. So the frame drops an unused group at that sequence.
+void Log::AddLastSequence(OutputFrame& frame) const {
+  constexpr Group kUnusedGroup{UINT64_MAX, 127};
+  if (!unsynced_.retired_segments.empty() && last_written_sequence_ > 0)
+    frame.AddEntry({EntryType::kDrop, last_written_sequence_, kUnusedGroup});
+}
+
 void Log::RetireSegment(uint64_t segment_index) {
   const Segment segment = std::move(index_.GetSegments().extract(segment_index).mapped());
   std::erase(victims_, segment_index);

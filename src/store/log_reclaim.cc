@@ -96,6 +96,7 @@ void Log::StartReclaimingWrite() {
     }
     return true;
   });
+  AddLastSequence(task->frame);
   write_offset_ = task->GetEnd();
   SubmitFrame(task);
 }
@@ -145,7 +146,7 @@ std::vector<Log::ReclaimCandidate> Log::ListReclaimCandidates(const ChangesByKey
     if (2 * candidate.cost_bytes >= segment.file_size) continue;
     if (candidate.cost_bytes > 0 && tick_ < segment.relocation_retry_tick) continue;
     index_.PruneDrops(segment_index);
-    candidate.cost_bytes += (segment.drops.size() + 1) * kEntryBytes;
+    candidate.cost_bytes += (segment.drops.size() + 2) * kEntryBytes;
     candidates.push_back(std::move(candidate));
   }
   for (ReclaimCandidate& candidate : candidates) {

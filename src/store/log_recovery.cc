@@ -152,6 +152,8 @@ class Recovery {
       const Result<uint32_t> version = ReadFormatVersion(*segment->file);
       COFLOW_STORE_TRY(version);
       log_.origin.active_format_version = *version;
+      log_.origin.is_active_segment_copied =
+          file_system_->IsUnmodifiedCopy(FormatSegmentName(index));
       return scan;
     }
   }

@@ -52,9 +52,13 @@ class MemoryFileSystem final : public FileSystem {
   void FailNextSync();
   // From now on, this name can be neither opened nor removed.
   void DamageInode(const std::string& name);
+  // From now on, the files look as if a copy had preserved their modification times.
+  void MarkFilesAsCopies() { has_copied_files_ = true; }
+  bool IsUnmodifiedCopy(const std::string& /*name*/) override { return has_copied_files_; }
 
  private:
   std::shared_ptr<Disk> disk_;
+  bool has_copied_files_ = false;
 };
 
 }  // namespace coflow

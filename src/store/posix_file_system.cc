@@ -332,6 +332,16 @@ class PosixFileSystem final : public FileSystem {
     return identity;
   }
 
+  bool IsUnmodifiedCopy(const std::string& name) override {
+    constexpr unsigned kMask = STATX_MTIME | STATX_BTIME;
+    struct statx status {};
+    return statx(GetDirectoryDescriptor(), name.c_str(), AT_SYMLINK_NOFOLLOW, kMask, &status) ==
+               0 &&
+           (status.stx_mask & kMask) == kMask &&
+           std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec) >
+               std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+  }
+
   // On FUSE, syncfs does not reach the server.
   bool SyncAllFiles() override {
     struct statfs status {};

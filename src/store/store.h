@@ -36,7 +36,8 @@ enum class DirectoryOrigin : uint8_t {
 struct LogOrigin {
   uint32_t min_format_version = UINT32_MAX;  // Before the start raised that of the active segment.
   std::bitset<256> group_kinds;
-  uint32_t active_format_version = 0;  // The same; 0 if there was no log.
+  uint32_t active_format_version = 0;     // The same; 0 if there was no log.
+  bool is_active_segment_copied = false;  // See FileSystem::IsUnmodifiedCopy.
   DirectoryOrigin directory = DirectoryOrigin::kCreated;
 };
 

@@ -236,6 +236,30 @@ TEST_P(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {
   EXPECT_THAT(ReadVerified(coflow, 0, 100'000), ElementsAre(0, 1));
 }
 
+// K1920. From 0.4.0 on, a directory has votes.
+using RestoredDataDirectoryTest = ReleasedDataDirectoryTest;
+INSTANTIATE_TEST_SUITE_P(Releases, RestoredDataDirectoryTest,
+                         testing::ValuesIn(ListUnidentifiedReleases(3)));
+
+TEST_P(RestoredDataDirectoryTest, BackupFromBeforeTheUpgradeNeedsARecovery) {
+  Start({.host_count = 3});
+  for (HostId host = 0; host < 3; ++host) {
+    GetHost(host).SetUid(LoadSpec("complete").owner_uid);
+    GetHost(host).Kill();
+    GetHost(host).GetFileSystem().Wipe();
+  }
+  GetHost(0).GetFileSystem().MarkFilesAsCopies();
+  RestoreDirectory();
+  for (const HostId host : {1, 2}) ASSERT_TRUE(IsOk(GetHost(host).Start()));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{LoadSpec("complete")})),
+              ErrorCode::kUnavailable);
+    Restart(0);
+  }
+  ASSERT_TRUE(IsOk(RecoverHistory(0, /*assume_current=*/true)));
+  ExpectUnreleasedFlows();
+}
+
 // The archive of 0.1.0 lacks these coflows.
 using BatchedDataDirectoryTest = ReleasedDataDirectoryTest;
 INSTANTIATE_TEST_SUITE_P(Releases, BatchedDataDirectoryTest,

@@ -2,6 +2,7 @@
 #include "store/directory_id.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 
@@ -75,13 +76,15 @@ TEST_F(DirectoryIdTest, SurvivesACrashAtAnyPointOfARewrite) {
   }
 }
 
-// The last sequence that a recovery finds decreases when compaction removes the latest records.
+// A lower sequence would look like a rollback to the holders of this host's flows.
 TEST_F(DirectoryIdTest, SurvivesTheCompactionOfEveryRecord) {
   for (uint64_t key = 1; key <= 30; ++key) Append(key, "record", MakeText(100'000, key));
   ASSERT_TRUE(Sync());
   for (uint64_t key = 1; key <= 30; ++key) store->Drop({key});
   ASSERT_TRUE(executor.RunUntilIdle());
+  const LogSequence sequence = store->GetDurableSequence();
   EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kKept);
+  EXPECT_EQ(store->GetAppendedSequence(), sequence);
 }
 
 TEST_F(DirectoryIdTest, RestoredFilesGetANewIdAndKeepTheirRecords) {
@@ -107,6 +110,18 @@ TEST_F(DirectoryIdTest, CopyInPlaceFromWithinAnIntervalGetsANewIdAfterIt) {
   CommitRecord(2);
   disk->OverwriteFiles(backup);
   EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kReplaced);
+}
+
+// U3 is open, so the expectation fails; see journal/undetectable-rollbacks.md.
+TEST_F(DirectoryIdTest, CopyInPlaceAfterACrashWithinTheIntervalGetsANewId) {
+  Append(1, "record");
+  ASSERT_TRUE(Sync());
+  const auto backup = disk->TakeSnapshot();
+  Append(2, "record");
+  ASSERT_TRUE(Sync());
+  disk->OverwriteFiles(backup);
+  const bool is_detected = RestartAndGetOrigin() == DirectoryOrigin::kReplaced;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
 }
 
 // `rsync` skips the unchanged id file, and replaces the segment by a rename.

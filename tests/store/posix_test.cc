@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -32,6 +34,20 @@ TEST_F(PosixTest, LocksTheDirectory) {
   EXPECT_THAT(second.error().message, testing::HasSubstr("locked by another process"));
   *first = nullptr;
   EXPECT_TRUE(OpenPosixFileSystem(root));
+}
+
+TEST_F(PosixTest, RecognizesACopyThatPreservesTheModificationTime) {
+  const std::shared_ptr<FileSystem> disk = OpenPosixFileSystem(root).value();
+  const FileRef file = disk->Open("file", OpenMode::kCreate).value();
+  struct statx status {};
+  ASSERT_EQ(statx(AT_FDCWD, disk->GetPath("file").c_str(), 0, STATX_BTIME, &status), 0);
+  if ((status.stx_mask & STATX_BTIME) == 0) GTEST_SKIP() << "the file system has no birth times";
+  EXPECT_FALSE(disk->IsUnmodifiedCopy("file"));
+  const fs::path path = disk->GetPath("file");
+  fs::last_write_time(path, fs::last_write_time(path) - std::chrono::seconds(1));
+  EXPECT_TRUE(disk->IsUnmodifiedCopy("file"));
+  ASSERT_TRUE(file->Write(0, std::array{AsBytes("text")}));
+  EXPECT_FALSE(disk->IsUnmodifiedCopy("file"));
 }
 
 // POSIX_FADV_DONTNEED skips a mapped page, as it skips a folio that is larger than its range.

@@ -44,6 +44,12 @@ void FactTable::ReplaceEntry(const FactId& id, Entry& entry, Entry replacement) 
 // The facts of one coflow depend on each other, so they are discarded together. Under the
 // watermark they would look erased.
 void FactTable::DiscardUnreadableFacts() {
+  // Without a recorded id, an owner counts unless it is renewed, and a witness if it has a
+  // watermark.
+  if (std::exchange(is_unchecked_, false) && IsUnrecordedCopy()) {
+    RenewDirectoryId(/*keeps_watermark=*/record_.owner == services_.options.host);
+    log_.GetStore().RequestSync();
+  }
   const std::optional<Error> error = std::exchange(read_error_, std::nullopt);
   if (!error) return;
   absl::btree_set<CoflowKey> keys;
@@ -76,6 +82,16 @@ void FactTable::NotifyErasure(const FactId& id) {
   if (erasure_observer_) erasure_observer_(id, GetFactGroup(record_.owner, id));
 }
 
+bool FactTable::IsUnrecordedCopy() const {
+  const HostId host = services_.options.host;
+  const WitnessSet& set = record_.witnesses;
+  return log_.GetStore().GetLogOrigin().directory == DirectoryOrigin::kReplaced && set.Exists() &&
+         HoldsForEitherSide(set, [&](const Voters& voters) {
+           return (record_.owner == host || std::ranges::count(voters.witnesses, host) > 0) &&
+                  FindDirectoryId(voters, host) == 0;
+         });
+}
+
 bool FactTable::HasFacts(CoflowKey key, FactKind kind) const {
   const auto next = facts_.lower_bound({key, kind, 0});
   return next != facts_.end() && next->first.key == key && next->first.kind == kind;
@@ -85,6 +101,7 @@ void FactTable::Restore(GroupKind kind, const ReplicaRecord& record) {
   if (record.number < record_.number) return;
   ReplaceRecord(kind, log_.GetStore().GetReplaySequence());
   record_ = record;
+  is_unchecked_ = true;
   watermark_ = record.watermark;
 }
 

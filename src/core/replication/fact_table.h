@@ -36,7 +36,8 @@ class FactTable {
   void Restore(GroupKind kind, const ReplicaRecord& record);
   void Restore(GroupKind kind, const legacy::ReplicaRecord& record);
   // Call it after the last Restore and before any other method. If a fact could not be read, the
-  // replica takes a new directory id, and so counts again only once it has been repaired.
+  // replica takes a new directory id, and so counts again only once it has been repaired. So does
+  // a restored replica whose set is from before directory ids.
   void DiscardUnreadableFacts();
 
   // `observer` runs before the log gets an erasure of `id`, whose records are in `group`.
@@ -94,6 +95,8 @@ class FactTable {
 
  private:
   [[nodiscard]] bool HasFacts(CoflowKey key, FactKind kind) const;
+  // Whether the directory is a copy, which the set cannot show because it records no id of it.
+  [[nodiscard]] bool IsUnrecordedCopy() const;
   // Returns true if there was one.
   bool EraseFromMemory(const FactId& id);
   void NotifyErasure(const FactId& id);
@@ -108,6 +111,7 @@ class FactTable {
   std::function<void(const FactId&, Group)> erasure_observer_;
   Map facts_;
   std::optional<Error> read_error_;  // Of a Restore, whose entry has no value.
+  bool is_unchecked_ = false;        // From a Restore of its record to DiscardUnreadableFacts.
   FactVersion watermark_;
   uint64_t fact_epoch_ = 0;
   ReplicaRecord record_;  // The last one in the log.
