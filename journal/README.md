@@ -99,6 +99,8 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [Voters in distinct racks and zones](voter-placement.md)
 - [What `recover` does to coflows](recovered-coflows.md)
 - [Erasure needs evidence](erasure-evidence.md)
+- [The review of copies](orphan-review.md)
+- [The losses for which no host has evidence](undetectable-rollbacks.md)
 - [Copies in two racks](copies-in-two-racks.md)
 - [One condition for reports and receipts](revocable-reports.md)
 - [A lease for reads](read-lease.md)

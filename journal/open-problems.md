@@ -52,9 +52,6 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 
 These come from reading the code, and have no test yet.
 
-- A restored receiver whose id was in `removed_host_ids` for `copy_retention` erases its own flows if the backup is of its last epoch. Its holders keep orphans.
-- A lead looks for an absent receiver's deputy among only 14 candidates.
-- Pruned orphans of a silent receiver that is not removed can return from a partner.
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 700 simulated schedules.
 - `prune` once did not free the holding of a removed lead. It did in 240 simulated combinations; see [erasure-evidence.md](erasure-evidence.md).
 

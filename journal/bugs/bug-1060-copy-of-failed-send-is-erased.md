@@ -14,6 +14,6 @@ Both copies that the completion promised were destroyed within the repair time, 
 **Fix.** During a directory's first incarnation, a copy that is written before any contact with its receiver has no generation, so only a release or a confirmation lets it be erased.
 A later incarnation without an entry for that receiver has never held a copy for it, and trusts its first contact as before. Otherwise ordinary crashes would leave orphans.
 
-**What remains.** A `Send` that is repeated after faults have destroyed every acknowledged copy [cannot be told](../erasure-evidence.md#the-limit-of-the-evidence) from one for a coflow that never ran.
+**What remains.** A `Send` that is repeated after faults have destroyed every acknowledged copy is [K1708](bug-1708-repeated-send-last-copy.md).
 
 **Tests.** `OrphanTest.EmptyDiskKeepsTheCopyThatItWroteBeforeItsFirstContactWithTheReceiver`. Script: `status/copy_of_failed_send_is_erased`.

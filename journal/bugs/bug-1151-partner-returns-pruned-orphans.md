@@ -13,6 +13,6 @@ Severity: other
 as stored, and refuses the handover of a drain. A refusal of every offer was rejected: it restarts the partner's pass without this host, which would keep
 the partner's other copies from being mirrored.
 
-**Cost.** One record for each pruned coflow. The orphans of a receiver that is not removed can still return while it is silent, since the partner may have a copy that a job needs.
+**Cost.** One record for each pruned coflow. The orphans of a listed receiver returned while it was silent, so only a drain now mirrors those. A copy that the partner does not know as an orphan still returns, since a job may need it.
 
-**Tests.** `LastPartnerTest.PartnerDoesNotReturnPrunedOrphans` fails without the fix.
+**Tests.** `LastPartnerTest.PartnerDoesNotReturnPrunedOrphans` and `OrphanTest.PrunedOrphansOfASilentReceiverDoNotReturn` fail without the fixes.

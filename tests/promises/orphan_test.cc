@@ -623,6 +623,20 @@ TEST_F(LastPartnerTest, HolderMirrorsAPrunedCopyAgainOnceTheRemovalIsUndone) {
   EXPECT_EQ(cluster->SumMetrics().unrepaired_flows, 0U);
 }
 
+// K1151.
+TEST_F(OrphanTest, PrunedOrphansOfASilentReceiverDoNotReturn) {
+  const Coflow coflow = OrphanCopies();
+  GetHost(0).Kill();
+  cluster->RunFor(30s);
+  ASSERT_TRUE(PruneOrphans(sender, coflow));
+  for (HostId host = 1; host < sender; ++host) {
+    Restart(host);
+    cluster->RunFor(10s);
+  }
+  EXPECT_EQ(GetHost(sender).GetMetrics().held_copies, 0U);
+  EXPECT_EQ(cluster->SumMetrics().unrepaired_flows, 0U);
+}
+
 // K1726.
 TEST_F(OrphanTest, NewGenerationRevealsEveryOrphanAtOnce) {
   for (int count = 0; count < 600; ++count) StoreFlows(1, 10);

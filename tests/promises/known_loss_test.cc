@@ -1,0 +1,133 @@
+// The losses and wrong answers for which no host has evidence; see
+// journal/undetectable-rollbacks.md. Each test states the right result, and expects that statement
+// to fail.
+#include <gtest/gtest-spi.h>
+
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+// Host 0 receives, hosts 1 to 3 are its witnesses, and host 5 holds the copies.
+class KnownLossTest : public QuorumTest {
+ protected:
+  // The first coflow gives host 0 a history.
+  void SetUp() override {
+    StartCluster(6);
+    ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+    cluster->RunFor(5s);
+  }
+  void KillHosts(const std::vector<HostId>& hosts) {
+    for (const HostId host : hosts) GetHost(host).Kill();
+  }
+  static void ExpectKnownFailure(bool is_promise_kept) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promise_kept), "is_promise_kept");
+  }
+};
+
+// U1.
+TEST_F(KnownLossTest, HolderThatCrashesAtTheSuccessKeepsItsCopyAfterUndeclaredRollbacks) {
+  const Snapshots disks = TakeSnapshots({0, 1, 2, 3});
+  StoreCoflow();
+  GetHost(sender).LosePower();
+  KillHosts({0, 1, 2, 3});
+  RestoreSnapshots(disks);
+  StartHosts({sender});
+  cluster->RunFor(60s);
+  ExpectKnownFailure(GetHost(sender).GetMetrics().held_copies == 1);
+}
+
+// The remainder of K1708.
+TEST_F(KnownLossTest, RestartedSenderKeepsTheCopyOfASendThatItRepeatsAfterEveryDiskWasLost) {
+  Coflow coflow = StoreCoflow();
+  for (HostId host = 0; host <= sender; ++host) LoseHost(host);
+  StartHosts({0, 1, 2, 3, 4, 5});
+  cluster->RunFor(10s);
+  Restart(sender);
+  ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), ErrorCode::kOutcomeUnknown);
+  ASSERT_EQ(GetHost(sender).GetMetrics().held_copies, 1U);
+  cluster->RunFor(60s);
+  ExpectKnownFailure(GetHost(sender).GetMetrics().held_copies == 1);
+}
+
+// U2.
+TEST_F(KnownLossTest, SuccessSurvivesTheLossOfTheLeadAndUndeclaredRollbacksOfItsWitnesses) {
+  constexpr HostId kReceiver = 4;
+  Coflow coflow = Create(0, {.timeout = 20s, .flows = {{0, kReceiver, sender}}});
+  Open(coflow);
+  cluster->RunFor(3s);
+  const Snapshots disks = TakeSnapshots({1, 2, 3});
+  DropFrames<StatusFrame>(INT_MAX,
+                          [](const StatusFrame& frame) { return frame.outcome.IsSuccess(); });
+  Send(coflow, coflow.flows[0], kFlowBytes);
+  ASSERT_TRUE(cluster->RunUntil(
+      [&] { return std::ranges::count(GetStatuses(coflow.watch), Status::kComplete) > 0; }));
+  LoseHost(0);
+  KillHosts({1, 2, 3});
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->GetFabric().Partition({kReceiver});
+  RestoreSnapshots(disks);
+  StartHosts({0});
+  cluster->RunFor(30s);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(10min);
+  ExpectKnownFailure(GetHost(kReceiver).GetMetrics().stored_bytes == kFlowBytes);
+}
+
+// U6.
+TEST_F(KnownLossTest, AcknowledgedFlowIsReadableAfterARecoveryFromBackups) {
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(5s);
+  RestoreFiles(TakeSnapshots({0, 1, 2, 3, 4, 5}));
+  ASSERT_TRUE(RecoverHistory(0));
+  ExpectKnownFailure(GetReadError(coflow) != ErrorCode::kOutcomeUnknown);
+  ExpectQuarantine(coflow);
+}
+
+// U8. Host 3 has missed the release, and host 2, which has it, is down.
+TEST_F(KnownLossTest, ReleaseSurvivesADiskLossAndAnUndeclaredRollback) {
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(5s);
+  const Snapshots disks = TakeSnapshots({1});
+  cluster->GetFabric().Partition({3, sender});
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  LoseHost(0);
+  KillHosts({2});
+  RestoreSnapshots(disks);
+  cluster->GetFabric().HealPartitions();
+  StartHosts({0});
+  ExpectKnownFailure(!IsReadable(coflow));
+}
+
+// U9. Only host 4 knows of the recovery, and it is down.
+TEST_F(KnownLossTest, ReleaseSurvivesADiskLossAndTheLossOfTheRecoveryId) {
+  StartCluster(5);
+  sender = 1;
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(3s);
+  LoseHost(0);
+  KillHosts({1, 2, 3});
+  StartHosts({0});
+  ASSERT_TRUE(RecoverHistory(0));
+  ASSERT_NE(GetHost(0).GetMembership().GetRecoveryId(0), 0U);
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  LoseHost(0);
+  KillHosts({4});
+  cluster->SetRecoveryId(0, 0);
+  StartHosts({0, 1, 2, 3});
+  ExpectKnownFailure(!IsReadable(coflow));
+}
+
+// U12.
+TEST_F(KnownLossTest, ReleaseSurvivesAFalseAssumeCurrent) {
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(5s);
+  const Snapshots disks = TakeSnapshots({0, 1, 2, 3, 4, 5});
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  RestoreFiles(disks);
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  ExpectKnownFailure(!IsReadable(coflow));
+}
+
+}  // namespace
+}  // namespace coflow
