@@ -16,6 +16,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 
 - [Spreading the directory](directory-dissemination.md)
 - [Joining without a cluster file](joining.md)
+- [Absent and unknown in the directory](directory-absent-and-unknown.md)
 - [Scheduling the shards' workers](worker-scheduling.md)
 - [Calls by shard id](shard-ids.md)
 - [One version for a tree of gathers](tree-version.md)

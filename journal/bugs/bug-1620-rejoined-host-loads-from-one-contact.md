@@ -12,8 +12,6 @@ Its own registrations are unpublished for as long. It recovers by itself, and no
 `Directory::HandlePullEnd` chose another source only from the rings, which are empty until a record arrives. No other host sends one, because a loading host does not publish its new id.
 So all four attempts, of 1.26 s each, went to the same id. The node then declared its empty directory loaded, and filled it only after its next digest to a seed.
 
-**Fix.** While the rings are empty, a failed attempt is followed by one at the next seed.
+**Fix.** If the first source has not responded after 25 ms, `DirectoryLoader` probes all of them, and loads from the first that responds. An earlier fix tried them in turn, which cost 1.26 s for each silent one.
 
-**What remains.** Each silent contact still holds the joiner's gathers by shard id for 1.26 s. Probing all contacts, and loading from the first that responds, would end that.
-
-**Tests.** `DirectoryTest.JoinerLoadsFromAnotherSeedIfTheLastOneIsSilent`. Script: `status/rejoined_host_loads_from_one_contact`.
+**Tests.** `DirectoryTest.JoinerLoadsFromAnotherSeedIfTheLastOneIsSilent`, `AbsenceTest.SilentSeedsDoNotDelayALoad`. Script: `status/rejoined_host_loads_from_one_contact`.

@@ -8,6 +8,7 @@
 #include "config/joiner_config.h"
 #include "config/key_file.h"
 #include "daemon/cluster_fixture.h"
+#include "runtime/seed_monitor.h"
 
 namespace coflow {
 namespace {
@@ -175,41 +176,124 @@ TEST_F(JoinerTest, SeedWithThePreviousKeyStartsNoSecondCluster) {
   EXPECT_TRUE(HasError(Join(seed + "," + address, address), ErrorCode::kPermissionDenied, seed));
 }
 
+// A socket that answers JoinRequests in the name of `host`.
+class MockSeed {
+ public:
+  MockSeed(const std::string& address, const Keyring& keyring, HostId host)
+      : opener_(host), sealer_(host, /*boot_id=*/1, keyring.keys.front()) {
+    opener_.Configure(keyring, {}, /*first_joiner_id=*/0);
+    const SocketAddress bind_address = ParseBindAddress(address, 0).value();
+    EXPECT_EQ(bind(socket_.Get(), bind_address.GetSockaddr(), bind_address.GetSize()), 0);
+  }
+
+  // Returns the sender's id, which is kUnknownHost for a JoinRequest.
+  std::optional<HostId> ReceiveDatagram(std::chrono::milliseconds timeout) {
+    pollfd event{socket_.Get(), POLLIN};
+    if (poll(&event, 1, static_cast<int>(timeout.count())) != 1) return std::nullopt;
+    std::vector<std::byte> datagram(UINT16_MAX);
+    socklen_t source_size = SocketAddress::kMaxSize;
+    datagram.resize(recvfrom(socket_.Get(), datagram.data(), datagram.size(), 0,
+                             source_.GetSockaddr(), &source_size));
+    const OpenedEnvelope envelope = opener_.Open(datagram).value();
+    if (envelope.peer == kUnknownHost)
+      nonce_ = DecodeJoinMessage<JoinRequest>(envelope.plaintext).value().nonce;
+    return envelope.peer;
+  }
+  void SendResponse() {
+    std::vector<std::byte> datagram(kEnvelopeHeaderBytes);
+    const JoinResponse response{.nonce = nonce_, .source_address = FormatAddress(source_)};
+    Encoder{datagram}(response);
+    datagram.resize(datagram.size() + kGcmTagBytes);
+    EXPECT_TRUE(sealer_.Seal(kUnknownHost, datagram));
+    sendto(socket_.Get(), datagram.data(), datagram.size(), 0, source_.GetSockaddr(),
+           source_.GetSize());
+  }
+  [[nodiscard]] const SocketAddress& GetSource() const { return source_; }
+
+ private:
+  ipc::Descriptor socket_{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  EnvelopeOpener opener_;
+  EnvelopeSealer sealer_;
+  SocketAddress source_;  // Of the last datagram.
+  uint64_t nonce_ = 0;
+};
+
 // K1854 and K1855.
 TEST_F(JoinerTest, LaterSeedQueriesUseTheNodesSocketAndAwaitSlowResponses) {
   const std::string own_address = DrawAddress();
   const std::string seed_address = DrawAddress();
-  const auto parse = [](const std::string& text) { return ParseBindAddress(text, 0).value(); };
   const auto joiner = Join(own_address + "," + seed_address, own_address).value();
-  const ipc::Descriptor seed(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ASSERT_EQ(bind(seed.Get(), parse(seed_address).GetSockaddr(), sizeof(sockaddr_in)), 0);
-  const Keyring keyring = LoadKeyFile(key_file_).value();
-  const HostId seed_id = 7;
-  EnvelopeOpener opener(seed_id);
-  opener.Configure(keyring, {}, /*first_joiner_id=*/0);
-  EnvelopeSealer sealer(seed_id, 1, keyring.keys.front());
+  MockSeed seed(seed_address, LoadKeyFile(key_file_).value(), 7);
   // Once the joiner has accepted a response, it sends to the seed under its own id.
   for (int count = 0; count < 10; ++count) {
-    pollfd event{seed.Get(), POLLIN};
-    ASSERT_EQ(poll(&event, 1, 30'000), 1);
-    std::vector<std::byte> datagram(2000);
-    SocketAddress source;
-    socklen_t source_size = SocketAddress::kMaxSize;
-    datagram.resize(recvfrom(seed.Get(), datagram.data(), datagram.size(), 0, source.GetSockaddr(),
-                             &source_size));
-    ASSERT_EQ(source.GetPort(), parse(own_address).GetPort());
-    const OpenedEnvelope envelope = opener.Open(datagram).value();
-    if (envelope.peer == joiner->GetHostId()) return;
-    const JoinResponse response{.nonce = DecodeJoinMessage<JoinRequest>(envelope.plaintext)->nonce,
-                                .source_address = own_address};
-    datagram.resize(kEnvelopeHeaderBytes);
-    Encoder{datagram}(response);
-    datagram.resize(datagram.size() + kGcmTagBytes);
-    ASSERT_TRUE(sealer.Seal(kUnknownHost, datagram));
+    const HostId sender = seed.ReceiveDatagram(60s).value();
+    if (sender == joiner->GetHostId()) return;
+    ASSERT_EQ(FormatAddress(seed.GetSource()), own_address);
     std::this_thread::sleep_for(200ms);
-    sendto(seed.Get(), datagram.data(), datagram.size(), 0, source.GetSockaddr(), source_size);
+    seed.SendResponse();
   }
   FAIL() << "the joiner has accepted none of the responses";
+}
+
+// K1852.
+TEST_F(JoinerTest, KeepsThePublishedAddressOfAHostBehindASeedAddress) {
+  const std::string own_address = DrawAddress();
+  const std::string seed_address = DrawAddress();
+  const auto lead = Join(own_address + "," + seed_address, own_address).value();
+  const auto server = Join(own_address).value();
+  ServeShard(*server, 0);
+  ASSERT_TRUE(WaitUntil([&] { return GatherShards(*lead, 1); }));
+  MockSeed seed(seed_address, LoadKeyFile(key_file_).value(), server->GetHostId());
+  ASSERT_EQ(seed.ReceiveDatagram(200s), kUnknownHost);
+  seed.SendResponse();
+  std::this_thread::sleep_for(100ms);
+  EXPECT_TRUE(WaitUntil([&] { return GatherShards(*lead, 1); }));
+  while (const std::optional<HostId> sender = seed.ReceiveDatagram(0ms))
+    ASSERT_EQ(sender, kUnknownHost);
+}
+
+// K1853.
+TEST_F(JoinerTest, SeedDoesNotPublishTheLoopbackAddressOfItsName) {
+  const std::string seed = fmt::format("localhost:{}", FindFreePort(SOCK_DGRAM));
+  const JoinOptions options{.seeds = seed, .key_file = key_file_};
+  EXPECT_EQ(JoinCluster(options, /*uses_seed_port=*/true, 1).value().config.joiner->address, seed);
+}
+
+// K1780.
+TEST_F(JoinerTest, JoinsOverAPathThatDropsTheFullResponse) {
+  StartCluster(1, 1000);
+  cluster_->KillHost(0);
+  EditConfig([](ClusterConfig& config) {
+    for (uint32_t uid = 1000; uid < 1040; ++uid) config.share_weights[uid] = 2;
+  });
+  StartHost(0);
+  const std::string seed = UseCluster(0);
+  size_t user_count = SIZE_MAX;
+  for (const int mtu : {1500, 1400, 576}) {
+    ASSERT_TRUE(IsOk(
+        ExecuteAdmin(0, AdminCommand::kSetImpairments, nlohmann::json{{"path_mtu", mtu}}.dump())));
+    const auto joined = JoinCluster({.seeds = seed, .key_file = key_file_}, false, mtu);
+    ASSERT_TRUE(IsOk(joined));
+    EXPECT_LT(joined->config.share_weights.size(), user_count);
+    user_count = joined->config.share_weights.size();
+  }
+}
+
+// K1856.
+TEST(SeedMonitorTest, DoubtsTheOwnAddressOnlyWhileNothingArrives) {
+  const Keyring keyring = GenerateKeyring();
+  const auto link = OpenLink({.host = kFirstJoinerId,
+                              .boot_id = 1,
+                              .bind_address = {INADDR_LOOPBACK, 0},
+                              .peers = {.keyring = keyring}})
+                        .value();
+  SeedMonitor monitor(std::make_shared<SeedAddresses>(std::vector<Endpoint>(), AF_INET), keyring, 2,
+                      /*is_seed=*/false, "127.0.0.1:7400", Time());
+  for (const auto& [datagram_count, is_in_doubt] :
+       {std::pair(10, false), {20, false}, {20, true}, {21, false}}) {
+    monitor.Poll(monitor.GetPollTime(), *link, /*host_count=*/2000, datagram_count);
+    EXPECT_EQ(monitor.IsOwnAddressInDoubt(), is_in_doubt);
+  }
 }
 
 // K1862.

@@ -1,0 +1,32 @@
+# Absent and unknown in the directory
+
+**Problem.** The directory had one flag, "loaded", which a timeout also set. It decided both whether a host gossips and whether it may say that nobody serves a shard.
+So a failed load, a partition or a seed's restart gave `not_found` for served shards (K1775, K1781, K1864), and `invalid_argument` for running hosts (K1771, K1772, K1792).
+
+**Decision.** The two questions are separate. A load that is overdue makes the directory *partial*: the host publishes, gossips and runs the gathers that it can resolve, as before.
+Only evidence makes it *loaded*, and every error that rests on a missing record passes `Directory::ExplainAbsence`.
+
+| Evidence | Why it suffices |
+|---|---|
+| A whole pull from a loaded host | By induction |
+| All listed peers, or 16, have inactive directories; or half of them after 1 s | A running cluster activates every host that it reaches |
+| After 1 s, every source that responds is loading too, and none has `awaits_silent_hosts` | All have started together |
+| A seed without other seeds has not been contacted for 3 s | Hosts contact a lost seed every second |
+
+A suspected host's last record stays in a second index, so its shards are `unavailable`.
+
+**Rejected.**
+- Waiting for a loaded source without any other end: hosts that start together would wait for each other.
+- A fixed limit on the wait: the second joiner of K1775 cannot tell a chain from a cycle, and would answer wrongly after the limit. The flag `awaits_silent_hosts` tells them apart.
+  It is not passed on, because a seed that restarts through its own joiner would then wait for itself.
+- `unavailable` for every unknown shard while any listed host is lost. In a large fleet one always is, so `not_found` would disappear.
+- Holding a gather until its deadline: one unknown shard would cost the replies of all others.
+
+**What failed.** Probing all seeds made two joiners with one id displace each other's verification at both seeds, so neither record arrived (seed 3100104 of `shards`).
+A host that sees a restart of a joiner without a record now fetches that record.
+
+**Costs.**
+- A gather for an unserved shard waits up to 1 s after a simultaneous start, and up to 3 s on a new cluster of joiners, as do `ListHosts` and `coflow hosts` there.
+- The shards of a killed host are `unavailable` until it returns, is removed from the cluster file, or is displaced by 128 later joiners.
+
+**Limit.** A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began, or if it has loaded since then. No host on its side has seen that registration in a live record.
