@@ -28,6 +28,23 @@ TEST_F(DuplicateDaemonTest, ResumedDaemonErasesNothingThatItsReplacementCommitte
   EXPECT_TRUE(IsReadable(coflow));
 }
 
+TEST_F(DuplicateDaemonTest, ReplacedDaemonGetsTheFlowsOfItsLostReplacementMirrored) {
+  StoreCoflow();
+  GetHost(0).SwapMachine();
+  StartHosts({0});
+  cluster->RunFor(2s);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(2s);
+  LoseHost(0);
+  GetHost(0).SwapMachine();
+  cluster->RunFor(15s);
+  ASSERT_EQ(GetHistoryState(), HistoryState::kFenced);
+  LoseHost(sender);
+  StartHosts({sender});
+  Restart(0);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
 TEST_F(DuplicateDaemonTest, ReportOfADaemonDoesNotCountAfterAnotherHasHadTheList) {
   for (const bool restarts_lead : {false, true}) {
     SCOPED_TRACE(restarts_lead);

@@ -226,5 +226,33 @@ TEST_F(RepairConvergenceTest, ReceiverWithoutAQuorumGetsTheFlowsThatItLacksMirro
   }
 }
 
+TEST_F(RepairConvergenceTest, MirrorLeavesItsHoldersRackOnceAnotherTakesIt) {
+  constexpr HostId kHostCount = 12;
+  const std::vector<HostId> rack{kHolderHost, 5, 9};
+  for (const bool is_partitioned : {true, false}) {
+    SimulatedClusterOptions options{.host_count = kHostCount};
+    for (HostId host = 0; host < kHostCount; ++host)
+      options.labels.push_back({fmt::format("rack{}", host % 4)});
+    Start(std::move(options));
+    cluster->RunFor(1s);
+    StoreFlows(5, 1000);
+    LoseDisk(kReceiverHost);
+    // The other racks are silent, or lose every offer.
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      return (datagram.source % 4 == kHolderHost) == (datagram.destination % 4 == kHolderHost) ||
+             (!is_partitioned && !HasFrame<CopyOfferFrame>(datagram));
+    });
+    ASSERT_TRUE(cluster->RunUntil([&] { return CountCopies() >= 10; }, 120s));
+    cluster->RunFor(15s);
+    cluster->GetFabric().SetFilter(nullptr);
+    cluster->RunFor(15s);
+    EXPECT_EQ(cluster->SumMetrics().rack_exposed_flows, 0);
+    for (const HostId host : rack) LoseDisk(host);
+    StartHosts(rack);
+    cluster->RunFor(15s);
+    ExpectFlowsAfterDiskLoss(kReceiverHost);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

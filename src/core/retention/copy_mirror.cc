@@ -152,19 +152,23 @@ bool CopyMirror::IsExcluded(HostId receiver, HostId partner) const {
          lost_receivers_.at(receiver).refusing_hosts.contains(partner);
 }
 
+bool CopyMirror::IsCandidate(HostId receiver, const WitnessLink& link) const {
+  return link.has_voted && link.silent_tick_count < WitnessTicks::kStall &&
+         !IsExcluded(receiver, link.host);
+}
+
 std::vector<HostId> CopyMirror::ListCandidates(HostId receiver) const {
-  const auto is_excluded = std::bind_front(&CopyMirror::IsExcluded, this, receiver);
   // The voters are known to have a store. A host that has never had a fact does not replace its
   // witnesses, so all three may be dead.
   std::vector<HostId> candidates;
   for (const WitnessLink& link : witnesses_.GetLinks()) {
-    if (link.has_voted && link.silent_tick_count < WitnessTicks::kStall && !is_excluded(link.host))
-      candidates.push_back(link.host);
+    if (IsCandidate(receiver, link)) candidates.push_back(link.host);
   }
   if (candidates.size() >= (is_draining_ ? 2 : 1)) return candidates;
   // A host that is still searching for its witness set has no voters. One without a store refuses.
   for (const HostId host : peers_.ChooseHosts(services_.random(), kWitnessCount + kSpareCount)) {
-    if (!is_excluded(host) && std::ranges::count(candidates, host) == 0) candidates.push_back(host);
+    if (!IsExcluded(receiver, host) && std::ranges::count(candidates, host) == 0)
+      candidates.push_back(host);
   }
   return candidates;
 }
@@ -223,7 +227,14 @@ void CopyMirror::AdvancePass(HostId receiver) {
     copy->offer.has_alternative = lost.has_alternative;
     copy->offer.is_handover = is_handover;
     copy->offer.receiver_state = copies_.ExportReceiverState(copy->key, receiver);
-    copies_.SetPartners(id, partners);
+    // The former partner still has its copy, in case the new one refuses.
+    CopyPartners known_partners = partners;
+    for (const HostId partner : copies_.GetPartners(id)) {
+      if (known_partners.size() < 2 && partner != partners.front() &&
+          !IsExcluded(receiver, partner))
+        known_partners.push_back(partner);
+    }
+    copies_.SetPartners(id, known_partners);
     lost.is_handed_over &= is_handover && partners.size() >= partner_count;
     for (const HostId partner : partners) {
       MonitorPartner(lost, partner);
@@ -234,7 +245,24 @@ void CopyMirror::AdvancePass(HostId receiver) {
   if (!lost.pass.IsFinished()) return;
   lost.has_alternative = true;
   lost.refusing_hosts.clear();
-  if (is_draining_ && !IsHandedOver(receiver)) StartPass(lost, RepairTuning::kPassBackoff);
+  if (is_draining_ && !IsHandedOver(receiver)) return StartPass(lost, RepairTuning::kPassBackoff);
+  RelocateCopies(receiver, lost);
+}
+
+void CopyMirror::RelocateCopies(HostId receiver, LostReceiver& lost) {
+  const NodeOptions& options = services_.options;
+  const auto is_in_other_rack = [&](const WitnessLink& link) {
+    return IsCandidate(receiver, link) &&
+           !options.membership->domains.ShareRack(options.host, link.host);
+  };
+  if (!lost.has_single_rack_copy || services_.now < lost.relocation_time ||
+      std::ranges::none_of(witnesses_.GetLinks(), is_in_other_rack)) {
+    return;
+  }
+  lost.relocation_backoff = std::min(
+      std::max(2 * lost.relocation_backoff, RepairTuning::kPassBackoff), options.host_loss_timeout);
+  lost.relocation_time = services_.now + lost.relocation_backoff;
+  StartPass(lost);
 }
 
 }  // namespace coflow

@@ -3,7 +3,7 @@
 // whenever the partner restarts or is silent. The partner does the same in return, if it sees the
 // receiver in the same state. Both hold the copies for the receiver, which searches for them if it
 // returns. A draining host takes two partners that do not drain, so that two copies remain without
-// it. The hosts that keep a copy are in different racks, if the candidates allow that.
+// it. The hosts that keep a copy are in different racks, as soon as the candidates allow that.
 #pragma once
 
 #include "core/replication/witness_group.h"
@@ -56,6 +56,9 @@ class CopyMirror {
     CopyPass pass;
     bool is_handed_over = false;        // The pass has offered each copy to CountHandoverPartners.
     bool has_single_rack_copy = false;  // In this pass.
+    // Of the next pass that looks for a partner in another rack, and the delay after that one.
+    Time relocation_time;
+    Duration relocation_backoff{};
     Timer timer;
   };
 
@@ -64,9 +67,12 @@ class CopyMirror {
   }
   void StartPass(LostReceiver& lost, Duration delay = 0s);
   void AdvancePass(HostId receiver);
+  // Repeats a finished pass that has left a copy in one rack, once a host of another responds.
+  void RelocateCopies(HostId receiver, LostReceiver& lost);
   // Two, or one for the orphans of a removed receiver if the cluster has only one other host.
   [[nodiscard]] size_t CountHandoverPartners(HostId receiver) const;
   [[nodiscard]] bool IsExcluded(HostId receiver, HostId partner) const;
+  [[nodiscard]] bool IsCandidate(HostId receiver, const WitnessLink& link) const;
   [[nodiscard]] std::vector<HostId> ListCandidates(HostId receiver) const;
   // Keeps the usable partners of the copy, and adds `candidates` until there are `min_count`.
   [[nodiscard]] CopyPartners ChoosePartners(const CopyId& id, std::span<const HostId> candidates,

@@ -121,6 +121,8 @@ void StoredCoflows::HandleVerdict(const CopyId& id, Integrity integrity) {
 }
 
 bool StoredCoflows::NeedsMirror() const {
+  // A replaced daemon never fetches the flows of its replacement.
+  if (facts_.GetWitnessGroup().GetState() == CoordinatorState::kResigned) return true;
   // Only the manifests show which flows an old disk, an interrupted fetch or damage has left out.
   if (!inventory_.IsRecovered()) return services_.now >= start_time_ + GetRepairDelay(services_);
   return (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
