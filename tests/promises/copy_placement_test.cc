@@ -305,5 +305,32 @@ TEST_F(UnusedCopyTest, TheCopiesOfASuccessStayAndCauseNoFurtherQueries) {
   EXPECT_EQ(ReadVerified(coflow, 0, kSmallBytes).size(), 2);
 }
 
+TEST_F(CopyPlacementTest, ForwardedCopyResumesAfterItsReceiversRestart) {
+  constexpr uint64_t kFlowBytes = 24 << 20;
+  for (const Duration downtime : {0s, 12s, 27s}) {
+    StartRacks(4);
+    // The other senders are the candidates for the holder.
+    std::vector<ExpectedFlow> flows = MakeFanIn(0, 4, 12);
+    flows.insert(flows.begin(), {12, 0, 1});
+    Coflow coflow = Create(2, {.timeout = 120s, .flows = flows});
+    Open(coflow);
+    for (const ExpectedFlow& flow : flows) Send(coflow, flow, flow.id == 12 ? kFlowBytes : 1);
+    const auto count_forwarded_bytes = [&] {
+      uint64_t byte_count = 0;
+      for (HostId host = kRackSize; host < 4 * kRackSize; ++host)
+        byte_count += GetHost(host).GetMetrics().payload_bytes_received;
+      return byte_count;
+    };
+    while (count_forwarded_bytes() < kFlowBytes * 3 / 4) cluster->RunFor(1ms);
+    GetHost(0).Kill();
+    cluster->RunFor(downtime);
+    ASSERT_TRUE(GetHost(0).Start());
+    for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), std::nullopt);
+    EXPECT_LT(count_forwarded_bytes(), kFlowBytes * 5 / 4) << downtime.count();
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -1,6 +1,7 @@
 #include "core/retention/copy_receiver.h"
 
 #include "core/retention/copy_sender.h"
+#include "core/retention/repair_tuning.h"
 
 namespace coflow {
 namespace {
@@ -16,8 +17,7 @@ CopyReceiver::Sink::Sink(CopyReceiver& owner, InboundGroup& inbound_group, Coflo
       key(coflow_key),
       offer(copy_offer),
       group(store_group),
-      idle_timer(owner.ports_.GetServices().timers,
-                 [this] { owner_.FinishCopy(*this, std::nullopt); }),
+      idle_timer(owner.ports_.GetServices().timers, [this] { owner_.HandleIdleTimeout(*this); }),
       owner_(owner) {}
 
 // The blob can have held another attempt, whose record must no longer count.
@@ -86,10 +86,13 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
     if (is_repeated && is_full && sink->PreservesBlob())
       return FinishCopy(*sink, CopyResult::kRefused);
     if (sink->is_verified) return;
+    const bool is_detached = sink->GetState() == InboundTransferState::kDetached;
     if (is_repeated && sink->offer.time_left.has_value() == offer.time_left.has_value()) {
+      if (is_detached) StartSink(*sink, peer);
       return sink->idle_timer.Set(now + kCopyIdleTimeout);
     }
-    if (sink->source != peer && !ports_.GetPeers().IsUnreachable(sink->source)) return;
+    if (sink->source != peer && !is_detached && !ports_.GetPeers().IsUnreachable(sink->source))
+      return;
     FinishCopy(*sink, std::nullopt);
   }
   const CopyState state = copies_.RenewCopy(id);
@@ -134,10 +137,27 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   // A long write counts as a stall, at the source and in the store. A deadline has no time for more
   // syncs.
   if (!offer.time_left) copy.sink->UseSmallWrites();
-  copy.sink->source = peer;
+  if (offer.time_left && attempt.size >= RepairTuning::kMinResumedCopyBytes)
+    copy.sink->resume_expiry = now + std::max(*offer.time_left, kCopyIdleTimeout);
   copy.sink->idle_timer.Set(now + kCopyIdleTimeout);
-  copy.sink->Start(peer, 0);
+  StartSink(*copy.sink, peer);
   copy.sink->AcceptBytes(0, {});
+}
+
+void CopyReceiver::StartSink(Sink& sink, HostId source) {
+  sink.source = source;
+  sink.source_boot_id = ports_.GetPeers().GetBootId(source);
+  sink.Start(source, 0);
+}
+
+// A silent source repeats its offer if it returns. One that runs has chosen another host.
+void CopyReceiver::HandleIdleTimeout(Sink& sink) {
+  const Time now = ports_.GetServices().now;
+  const bool is_silent =
+      ports_.GetPeers().GetLastDatagramTime(sink.source) < now - kCopyIdleTimeout / 2;
+  if (!is_silent || now >= sink.resume_expiry) return FinishCopy(sink, std::nullopt);
+  sink.Detach();
+  sink.idle_timer.Set(now + kCopyIdleTimeout);
 }
 
 void CopyReceiver::HandleData(HostId peer, const DataFrame& frame) {
@@ -154,8 +174,13 @@ void CopyReceiver::HandleData(HostId peer, const DataFrame& frame) {
 
 void CopyReceiver::HandleWithdraw(HostId peer, const WithdrawFrame& frame) {
   Sink* sink = FindSink(~frame.key, frame.flow_id);
-  if (sink != nullptr && sink->source == peer && !sink->IsReceived())
-    FinishCopy(*sink, std::nullopt);
+  if (sink == nullptr || sink->source != peer || sink->IsReceived()) return;
+  const Time now = ports_.GetServices().now;
+  if (now >= sink->resume_expiry || sink->source_boot_id == ports_.GetPeers().GetBootId(peer))
+    return FinishCopy(*sink, std::nullopt);
+  // The source has restarted, and has yet to repeat its offer.
+  sink->Detach();
+  sink->idle_timer.Set(now + kCopyIdleTimeout);
 }
 
 // A blob must not be written after its group was dropped, once it has proved intact, or by the

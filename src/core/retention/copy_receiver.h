@@ -42,7 +42,12 @@ class CopyReceiver {
   // Call after each Poll of the ingress port.
   void HandlePortEvents() { proposals_.clear(); }
 
-  [[nodiscard]] size_t GetTransferCount() const { return inbound_copies_.size(); }
+  // Without those that only keep a prefix for their source.
+  [[nodiscard]] size_t GetTransferCount() const {
+    return std::ranges::count_if(inbound_copies_, [](const auto& entry) {
+      return entry.second.sink->GetState() != InboundTransferState::kDetached;
+    });
+  }
   // The flows of this host that are stored again, and not yet durable.
   [[nodiscard]] size_t GetUnsyncedFlowCount() const { return unsynced_flow_count_; }
 
@@ -58,6 +63,8 @@ class CopyReceiver {
     const CopyOfferFrame offer;
     const Group group;
     HostId source = kUnknownHost;
+    BootId source_boot_id = 0;
+    Time resume_expiry = Time::min();  // Until then, a restart of the source keeps the prefix.
     bool is_verified = false;
     bool is_in_place_repair = false;  // It overwrites a damaged blob of the same attempt.
     Timer idle_timer;                 // Set until the copy is verified.
@@ -80,6 +87,8 @@ class CopyReceiver {
   [[nodiscard]] bool IsOwnFlow(const CopyOfferFrame& offer) const {
     return offer.receiver == ports_.GetServices().options.host;
   }
+  void StartSink(Sink& sink, HostId source);
+  void HandleIdleTimeout(Sink& sink);
   Sink* FindSink(CoflowKey key, FlowId flow_id);
   // The flow of the manifest, if it is `attempt` and this host lacks its bytes.
   [[nodiscard]] const ManifestFlow* FindMissingFlow(CoflowKey key, const Attempt& attempt) const;

@@ -98,6 +98,11 @@ void FlowStorage::LogProgress(const Attempt& attempt, HostId sender, uint64_t du
   if (durable_size > 0) log_.GetStore().RequestSync();
 }
 
+void FlowStorage::LogHolder(const Attempt& attempt, HostId holder) {
+  AppendRecord(FlowRecord{attempt, holder, attempt.size}, nullptr);
+  log_.GetStore().RequestSync();
+}
+
 void FlowStorage::LogSuspect(const Attempt& attempt) {
   AppendRecord(FlowRecord{attempt, services_.options.host, 0}, nullptr);
   log_.GetStore().RequestSync();

@@ -31,6 +31,8 @@ class FlowStorage {
 
   // Records the durable prefix of a blob, so that a restart does not lose it.
   void LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size);
+  // Repeats the record of a stored blob, so that a restart takes `holder` for its sender.
+  void LogHolder(const Attempt& attempt, HostId holder);
   // The next start then checks the stored bytes of `attempt`, unless they are replaced before.
   void LogSuspect(const Attempt& attempt);
   // Undoes LogSuspect.

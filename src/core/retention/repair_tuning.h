@@ -30,6 +30,8 @@ struct RepairTuning {
   static constexpr int kRoutineSweepPauseMultiple = 10;
   // The flows that such a sweep visits in each kPollInterval.
   static constexpr size_t kRoutineSweepSliceSize = 32;
+  // From this size on, a first copy resumes after its receiver's restart.
+  static constexpr uint64_t kMinResumedCopyBytes = 8 << 20;
   // Each of a holder's queries for surplus copies waits this long, which limits their rate.
   static constexpr Duration kSurplusQueryDelay = 5ms;
 };

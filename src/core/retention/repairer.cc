@@ -436,6 +436,11 @@ void Repairer::RecordHolder(Holding& holding, const ManifestFlow& flow, HostId h
   if (flow.holder != services_.options.host)
     surplus_notices_[flow.holder] = ++surplus_notice_count_;
   holding.manifest->SetHolder(flow, holder);
+  // After a restart, the same host must get the offer, since it has a prefix of the copy.
+  if (holding.state == HoldingState::kOpen && flow.state == FlowState::kStored &&
+      flow.attempt.size >= RepairTuning::kMinResumedCopyBytes) {
+    holding.storage.LogHolder(flow.attempt, holder);
+  }
   if (holding.state != HoldingState::kRestored)
     holding.manifest->WriteParts(/*includes_last_part=*/false);
 }
