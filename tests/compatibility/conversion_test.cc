@@ -79,17 +79,17 @@ class ConversionTest : public ScenarioTest {
     }
   }
   // The offsets are those of the segment header in docs/disk-format.md.
-  static void SetLegacyVersion(MemoryFileSystem& disk) {
+  static void SetLegacyVersion(MemoryFileSystem& disk, uint64_t format_version) {
     const FileRef file = disk.Open(FormatSegmentName(1), OpenMode::kReadWrite).value();
     std::array<uint64_t, 5> header{};
     const MutableBytes bytes = std::as_writable_bytes(std::span(header));
     ASSERT_TRUE(file->Read(0, bytes));
-    header[1] = 2;
+    header[1] = format_version;
     header[4] = ComputeChecksum(bytes.first(32));
     ASSERT_TRUE(file->Write(0, std::array{Bytes(bytes)}) && file->Sync());
   }
   // Stops the host, and replaces its disk. A record without bytes drops its group.
-  void InstallLog(HostId host, const LegacyLog& log) {
+  void InstallLog(HostId host, const LegacyLog& log, uint64_t format_version = 2) {
     const auto disk = std::make_shared<MemoryFileSystem>();
     if (!log.empty()) {
       ManualExecutor executor;
@@ -105,7 +105,7 @@ class ConversionTest : public ScenarioTest {
       store->RequestSync();
       executor.RunUntilIdle();
       ASSERT_EQ(store->GetDurableSequence(), store->GetAppendedSequence());
-      SetLegacyVersion(*disk);
+      SetLegacyVersion(*disk, format_version);
     }
     if (GetHost(host).IsRunning()) GetHost(host).Kill();
     GetHost(host).GetFileSystem().Restore(disk->TakeSnapshot());
@@ -338,6 +338,30 @@ TEST_F(ConversionTest, LateConfirmationOfASenderEndsTheQuarantine) {
   cluster->RunFor(30s);
   EXPECT_TRUE(IsReadable(second));
   EXPECT_EQ(GetHost(0).GetMetrics().quarantined_coflows, 0U);
+}
+
+// Format 4 is that of 0.5.0, which saved a new witness's watermark only after 5 s. In format 5, a
+// witness without one has lost its replica.
+TEST_F(ConversionTest, WitnessOfFormat4NeedsNoWatermark) {
+  for (const uint64_t format_version : {4, 5}) {
+    const WitnessSet set{.version = {7, 2},
+                         .current = {.witnesses = {1, 2, 3}, .spares = {4}},
+                         .erased_version = {0, 1}};
+    for (HostId host = 0; host < 5; ++host) {
+      LegacyLog log;
+      AddRecord(log, MakeGroup(0, GroupKind::kReplica),
+                ReplicaRecord{0, 1, Ballot{7}, set, host <= 1 ? FactVersion{7, 9} : FactVersion{}});
+      InstallLog(host, log, format_version);
+    }
+    // The first start raises the format.
+    ASSERT_TRUE(GetHost(2).Start());
+    cluster->RunFor(1s);
+    GetHost(2).LosePower();
+    GetHost(3).GetFileSystem().Wipe();
+    RunAllHosts(10s);
+    EXPECT_EQ(GetHost(0).GetNode().GetHistoryStatus().state,
+              format_version == 4 ? HistoryState::kReady : HistoryState::kNeedsRecovery);
+  }
 }
 
 }  // namespace

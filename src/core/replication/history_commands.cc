@@ -204,8 +204,13 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
         "run `coflow recover` again",
         host);
   }
-  if (search.ChooseFirstVoters().witnesses.empty() && !services_.options.allow_single_copy)
-    return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));
+  if (search.ChooseFirstVoters().witnesses.empty()) {
+    if (!services_.options.allow_single_copy)
+      return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));
+    // The first commit would wait for one of them.
+    if (const std::vector<HostId> hosts = search.ListSilentHosts(); !hosts.empty())
+      return MakeError(ErrorCode::kUnavailable, "{}", DescribeSilentCandidates(host, hosts));
+  }
   // The silent voters may have elected another daemon. A set without witnesses elects no other.
   if (delegate_.HasMerged() && !assume_current_ && !group_.GetWitnesses().empty()) {
     return MakeError(ErrorCode::kUnavailable,

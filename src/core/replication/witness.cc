@@ -109,6 +109,16 @@ bool Witness::IsNeeded(const Replica& replica) const {
          IsWitness(table.GetWitnesses(), services_.options.host);
 }
 
+bool Witness::HasUnnamedReplica(const Replica& replica) const {
+  const WitnessSet& set = replica.table.GetWitnesses();
+  const HostId host = services_.options.host;
+  const auto is_named_witness = [&](const Voters& voters) {
+    return ContainsHost(voters.witnesses, host) &&
+           IsNamedVoter(set, voters, host, {.directory_id = replica.table.GetDirectoryId()});
+  };
+  return HasBackup(replica) || (IsWitness(set, host) && !HoldsForEitherSide(set, is_named_witness));
+}
+
 bool Witness::HasStalledDeputy(const Replica& replica) const {
   return replica.deputy && services_.now - ConvertTicks(WitnessTicks::kStall) >
                                replica.deputy->GetWitnessGroup().GetStallTime();
@@ -116,7 +126,7 @@ bool Witness::HasStalledDeputy(const Replica& replica) const {
 
 // The other voters have left the cluster too, or a directory has been replaced.
 bool Witness::IsAbandoned(const Replica& replica) const {
-  return (HasStalledDeputy(replica) || HasBackup(replica)) &&
+  return (HasStalledDeputy(replica) || HasUnnamedReplica(replica)) &&
          HasLeftWithoutFlows(*services_.options.membership, replica.owner, replica.table);
 }
 
@@ -406,10 +416,28 @@ void Witness::HandleMembership() {
     removal_expiries_.try_emplace(host, services_.now + services_.options.copy_retention);
   for (auto& [owner, replica] : replicas_) {
     replica.table.DiscardUnreadableFacts();
+    if (!is_started_) ConvertMissingWatermark(replica);
     UpdateRemoval(replica);
     replica.was_discarded_without_flows &= !membership.Contains(owner);
     replica.deputy ? replica.deputy->GetWitnessGroup().HandleMembership() : RequestReview(replica);
   }
+  is_started_ = true;
+}
+
+// Release 0.5.0 saved a new witness's watermark only seconds later, and counted the witness without
+// one. This watermark keeps that vote, and shows no erasure.
+void Witness::ConvertMissingWatermark(Replica& replica) {
+  constexpr uint32_t kLastFormatWithLateWatermarks = 4;
+  FactTable& table = replica.table;
+  const WitnessSet& set = table.GetWitnesses();
+  if (log_.GetStore().GetLogOrigin().active_format_version > kLastFormatWithLateWatermarks ||
+      set.erased_version == FactVersion{} || table.IsDirectoryIdRenewed() ||
+      !ContainsHost(set.current.witnesses, services_.options.host)) {
+    return;
+  }
+  table.AdvanceWatermark(kVersionBeforeFirstFact);
+  table.StoreWatermark(kVersionBeforeFirstFact);
+  log_.GetStore().RequestSync();
 }
 
 void Witness::SetDraining(bool is_draining, std::function<bool()> is_last_step) {
@@ -473,7 +501,7 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
     }
     ++metrics.witnessed_hosts;
     // A backup has no vote, and the witnesses that have one report on an omitted owner's set.
-    if (HasBackup(replica) && !services_.options.membership->Contains(owner)) continue;
+    if (HasUnnamedReplica(replica) && !services_.options.membership->Contains(owner)) continue;
     if (replica.deputy && replica.coordinator == services_.options.host) {
       metrics.lagging_witnesses += replica.deputy->GetWitnessGroup().CountLaggingWitnesses();
     } else {

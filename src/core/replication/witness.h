@@ -112,6 +112,8 @@ class Witness {
     return IsBackup(replica.table.GetWitnesses(), services_.options.host,
                     replica.table.GetDirectoryId());
   }
+  // Also true if the set names this directory only as a spare, and a former one as a witness.
+  [[nodiscard]] bool HasUnnamedReplica(const Replica& replica) const;
   // Whether the owner's facts, its watermark or its quorum depend on this replica.
   [[nodiscard]] bool IsNeeded(const Replica& replica) const;
   [[nodiscard]] bool HasStalledDeputy(const Replica& replica) const;
@@ -137,6 +139,7 @@ class Witness {
   void HandleResignation(Replica& replica);
   // Call after a change of the membership, and after a coordinator has filled `replica`.
   void UpdateRemoval(Replica& replica);
+  void ConvertMissingWatermark(Replica& replica);
   void HandleRemovalTimeout(Replica& replica);
   // Discards the replica, and stores `witnesses`, which is of another history.
   void LeaveHistory(Replica& replica, const WitnessSet& witnesses);
@@ -151,6 +154,7 @@ class Witness {
   std::map<HostId, Replica> replicas_;
   // For each id in removed_host_ids, copy_retention after this incarnation first saw it there.
   std::map<HostId, Time> removal_expiries_;
+  bool is_started_ = false;  // From the first HandleMembership on.
   bool is_draining_ = false;
   bool is_leaving_ = false;  // See WitnessStateFrame.
   std::function<bool()> is_last_drain_step_;

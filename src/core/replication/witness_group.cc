@@ -88,13 +88,19 @@ void WitnessGroup::RecordErasure(FactVersion version) {
   ProposeSet(GetWitnessSet().current, std::nullopt);
 }
 
+// A deputy keeps lost registrars unless most respond; see ChooseRegistrars.
+std::vector<HostId> WitnessGroup::ListMaintainedHosts() const {
+  const WitnessSet& set = GetWitnessSet();
+  return IsOwner() || HasResponsiveRegistrars() ? ListMembers(set) : ListVoters(set);
+}
+
 size_t WitnessGroup::CountLaggingWitnesses() const {
   const WitnessSet& set = GetWitnessSet();
-  const size_t count = std::ranges::count_if(GetWitnesses(), [&](HostId host) {
+  const size_t count = std::ranges::count_if(ListMaintainedHosts(), [&](HostId host) {
     const WitnessLink* link = FindLink(host);
-    return link == nullptr || !link->IsFilled() || !link->HasStoredSet() ||
-           !IsNamedWitness(*link) || link->silent_tick_count > 2 ||
-           (NeedsHeartbeats(table_, set) && !coordination_.peers.IsConfirmed(host));
+    return link == nullptr || !link->HasStoredSet() || link->silent_tick_count > 2 ||
+           !coordination_.peers.IsConfirmed(host) ||
+           (ContainsHost(GetWitnesses(), host) && !(link->IsFilled() && IsNamedWitness(*link)));
   });
   const bool is_deputy_unsafe =
       !IsOwner() && (!delegate_.HasCompleteTable() || GetWitnesses().size() < GetMinWitnessCount());
@@ -102,12 +108,12 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
 }
 
 void WitnessGroup::ConfirmWitnesses() {
-  for (const HostId host : GetWitnesses()) {
+  for (const HostId host : ListMaintainedHosts()) {
     if (!IsEligible(host)) continue;
-    if (NeedsHeartbeats(table_, GetWitnessSet())) {
-      coordination_.peers.RequestConfirmation(host);
-    } else if (WitnessLink* link = FindMutableLink(host); link != nullptr && link->IsWaiting()) {
-      // Without facts, the retries to a lost witness stop at the next tick.
+    coordination_.peers.RequestConfirmation(host);
+    // Without facts, the retries to a lost witness stop at the next tick.
+    if (WitnessLink* link = FindMutableLink(host);
+        !NeedsHeartbeats(table_, GetWitnessSet()) && link != nullptr && link->IsWaiting()) {
       link->RepeatRequests();
       StartHeartbeats();
     }
@@ -150,7 +156,10 @@ void WitnessGroup::AdvanceChange() {
     const bool is_filled = std::ranges::all_of(links_, [&](const WitnessLink& link) {
       return !ContainsHost(target_.witnesses, link.host) || link.IsFilled() || IsLost(link);
     });
-    if (target_ != set.next.value_or(set.current) && is_filled &&
+    // A change that cannot end would only make each later election depend on `target_` too.
+    const bool can_finish = HasLinkQuorum(Quorum::kWrite, set.current, ListVoters(set.current),
+                                          [&](const WitnessLink& link) { return !IsLost(link); });
+    if (target_ != set.next.value_or(set.current) && is_filled && can_finish &&
         HasReplicaQuorum(target_, &WitnessLink::IsFilled)) {
       can_abandon_change_ = true;
       return ProposeSet(set.current, target_);

@@ -38,6 +38,8 @@ bool NeedsHeartbeats(const FactTable& table, const WitnessSet& set);
 
 // The cause and the remedy, if `host` would keep the only copy of its facts.
 std::string DescribeSingleCopy(HostId host);
+// The same, if only `silent_hosts` could become the first witness of `host`.
+std::string DescribeSilentCandidates(HostId host, const std::vector<HostId>& silent_hosts);
 
 class WitnessGroup {
  public:
@@ -71,7 +73,7 @@ class WitnessGroup {
   // A coflow waits for a commit, so requests for a session should not wait for their backoff.
   void RepeatRequests();
   void HandleMembership();
-  // Each witness counts as lagging until it has responded again.
+  // Each voter and registrar counts as lagging until it has responded again.
   void ConfirmWitnesses();
   // A deputy may have replaced the witnesses on whose clocks a deadline is recorded. Keeps links to
   // those that this host's disk named, for host_loss_timeout. Returns true once they and the
@@ -223,6 +225,8 @@ class WitnessGroup {
 
   // Whether `host` can be a voter now.
   [[nodiscard]] bool IsEligible(HostId host) const;
+  // The voters and registrars that this coordinator replaces if they are lost.
+  [[nodiscard]] std::vector<HostId> ListMaintainedHosts() const;
   [[nodiscard]] bool IsLost(const WitnessLink& link) const;
   // Whether `link` shows a replaced directory of a witness, which must be neither merged nor
   // overwritten before the table is complete.

@@ -19,6 +19,13 @@ std::string DescribeSingleCopy(HostId host) {
       host);
 }
 
+std::string DescribeSilentCandidates(HostId host, const std::vector<HostId>& silent_hosts) {
+  return fmt::format(
+      "host {} needs a witness while its cluster file lists other hosts; start the silent hosts "
+      "(such as hosts {}), or move them to removed_host_ids and run `coflow reload`",
+      host, fmt::join(silent_hosts, ", "));
+}
+
 // A table whose directory is unrecorded counts if it has stored the set, and has lost nothing
 // since.
 bool WitnessGroup::IsOwnerNamed() const {
@@ -220,7 +227,8 @@ bool WitnessGroup::CanCommit(LinkPredicate is_running) const {
              return link.has_voted && is_running(link);
            });
   }
-  return (!set.next && has_witnesses(set.current)) ||
+  // A change that is due needs the voters, whether or not it has begun.
+  return (!set.next && target_ == set.current && has_witnesses(set.current)) ||
          HasLinkQuorum(Quorum::kWrite, set.current, ListVoters(set.current), is_running);
 }
 
@@ -341,6 +349,10 @@ HistoryStatus WitnessGroup::DescribeMissingQuorum() const {
     causes.emplace_back("too few of its registrars have stored its recovered history");
   if (causes.empty())
     return {HistoryState::kStarting, {}, fmt::format("host {} is starting", coordination_.owner)};
+  // Another recovery would start the same kind of set.
+  if (GetWitnesses().empty() && state_ == CoordinatorState::kElected && IsOwner())
+    return {HistoryState::kNeedsRecovery, hosts,
+            DescribeSilentCandidates(coordination_.owner, hosts)};
   return {HistoryState::kNeedsRecovery, hosts,
           fmt::format("host {0} lacks a quorum of its witnesses: {1}; if that is permanent, run "
                       "`coflow recover` on host {0}",
