@@ -86,7 +86,7 @@ class DoctorCommand final : public DaemonCommand {
     if (HasRackLabels(*hosts))
       std::ranges::transform(*hosts, std::back_inserter(ids), &LabelledHost::id);
     return HostReporter(admin, local_host, timeout_)
-        .CollectReports(ids, HostAction::kReport)
+        .CollectConfirmedReports(ids)
         .map([&](const HostReports& reports) { return CheckRacks(*hosts, reports, local_host); });
   }
 

@@ -1,7 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <set>
+#include <map>
 
 #include "doctor/checks.h"
 
@@ -17,7 +17,7 @@ std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostR
     return {{"racks", Severity::kOk,
              "no host has a rack label, so both copies of a flow can be in one rack"}};
   }
-  std::set<std::string> racks;
+  std::map<std::string, std::vector<std::string>> racks;  // The names of each rack's hosts.
   std::vector<std::string> unlabelled_hosts;
   std::vector<std::string> silent_hosts;
   std::vector<std::string> differing_hosts;
@@ -25,7 +25,7 @@ std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostR
   std::vector<std::string> repairing_hosts;
   uint64_t exposed_flow_count = 0;
   for (const LabelledHost& host : hosts) {
-    racks.insert(absl::AsciiStrToLower(host.rack));
+    racks[absl::AsciiStrToLower(host.rack)].push_back(host.name);
     if (host.rack.empty()) unlabelled_hosts.push_back(host.name);
     const auto found = reports.find(host.id);
     if (found == reports.end()) {
@@ -71,6 +71,17 @@ std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostR
                          racks.size(), kMinRackCount),
              "Add hosts in other racks."}};
   }
+  // The gauge rack_exposed_flows shows this only while such a host has flows.
+  std::vector<std::string> lone_hosts;
+  for (const auto& [rack, names] : racks) {
+    if (racks.size() == kMinRackCount && hosts.size() > kMinRackCount && names.size() == 1)
+      lone_hosts.push_back(names.front());
+  }
+  warn(lone_hosts,
+       "the only host of one of three racks has two witnesses in one rack, and needs `coflow "
+       "recover` after the loss of that rack",
+       "Add a host to its rack, or a fourth rack.");
+  if (!findings.empty()) return findings;
   return {{"racks", Severity::kOk,
            fmt::format("the stored data of {} hosts would survive the loss of any one of the {} "
                        "racks, but not of all the disks of a zone",
