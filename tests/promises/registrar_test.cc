@@ -91,6 +91,25 @@ TEST_P(SupersededHistoryTest, RecoveryFindsOnlyAnOutdatedListOfRegistrars) {
   ExpectNoDelivery(coflow, current_hosts, "no history with the recovery_id");
 }
 
+// U12. Every listed host responds, but their outdated list names hosts that the file omits.
+TEST_P(SupersededHistoryTest, RecoveryWithAFileThatOmitsTheCurrentRegistrars) {
+  const std::vector<HostId> former_hosts{3, 6, 7, 8};
+  const std::vector<HostId> current_hosts{1, 2, 4, 5};
+  const Coflow coflow = StoreCoflowAndLoseVoters(9, former_hosts);
+  cluster->RunFor(60s);
+  LoseHost(0);
+  cluster->GetFabric().HealPartitions();
+  cluster->GetFabric().Partition(current_hosts);
+  if (!GetParam()) {
+    KillHosts(current_hosts);
+    StartHosts(former_hosts);
+  }
+  cluster->OmitMembersAt(0, current_hosts);
+  ReleaseAfterRecovery(coflow, /*needs_recovery_id=*/true);
+  KillHosts(former_hosts);
+  ExpectNoDelivery(coflow, current_hosts, "no history with the recovery_id");
+}
+
 TEST_P(SupersededHistoryTest, HostsThatKnowOfTheRecoveryAreRemoved) {
   const Coflow coflow = StoreCoflowAndLoseVoters(9, {1, 2, 3, 4});
   ReleaseAfterRecovery(coflow, /*needs_recovery_id=*/false);

@@ -41,7 +41,14 @@ std::optional<WitnessSet> CollectRegistrars(const WitnessSearch& search) {
 std::vector<HostId> ListUnseenHosts(const WitnessSearch& search, const Membership& membership) {
   std::vector<HostId> hosts =
       search.GetOrder().ListHosts(kVoterCount, [&](HostId host) { return !search.HasStore(host); });
-  for (const HostId host : membership.removed_hosts) {
+  std::set<HostId> unlisted_hosts = membership.removed_hosts;
+  // A drained host is in no set, so the cluster file may omit these by mistake.
+  for (const auto& [history, set] : search.GetSets()) {
+    for (const HostId host : ListMembers(set)) {
+      if (!membership.Contains(host) && !search.IsSuperseded(history)) unlisted_hosts.insert(host);
+    }
+  }
+  for (const HostId host : unlisted_hosts) {
     if (hosts.size() == kVoterCount) break;
     hosts.push_back(host);
   }
