@@ -26,6 +26,7 @@ another run, which requires the opposite action, gives it the same of both.
 |---|---|---|
 | U1 | The holder syncs the receiver's position before a `Send` succeeds | One more sync on the critical path of every flow, and a holder that never gets the Receipt still has no evidence |
 | U1 | A copy is an orphan whenever both hosts have restarted | Each power loss fills the quotas for `orphan_retention` |
+| U2 | A receiver keeps its sealed flows as orphans if a lead with another directory reports their miss | The status stays wrong, and those flows' `Send`s have failed. Each lead that loses its disk during a shuffle would fill the receivers' quotas for `orphan_retention` |
 | U3 | Compare `ctime` | `chown -R` or a relabelling after a fleet's power loss would change every id; see [the id of a data directory](directory-id.md) |
 | U6 | Orphans never expire | They count in the quotas, so the host would in the end refuse all coflows. `orphan_retention` sets the time, and an alert fires after 15 minutes |
 | U9 | Witnesses report the `recovery_id` of their own files | A fleet reverts one shared file, so they have lost it too |

@@ -69,6 +69,8 @@ TEST_F(KnownLossTest, SuccessSurvivesTheLossOfTheLeadAndUndeclaredRollbacksOfIts
   RestoreSnapshots(disks);
   StartHosts({0});
   cluster->RunFor(30s);
+  ExpectKnownFailure(GetStatuses(GetHost(0).Submit(StatusRequest{coflow.spec})) !=
+                     std::vector{Status::kMissed});
   cluster->GetFabric().HealPartitions();
   cluster->RunFor(10min);
   ExpectKnownFailure(GetHost(kReceiver).GetMetrics().stored_bytes == kFlowBytes);

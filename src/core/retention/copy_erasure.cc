@@ -143,6 +143,8 @@ bool CopyStore::ApplyVerdicts(HostId receiver, const ObsoleteCopiesFrame& frame)
                services_.options.membership->Contains(lead) &&
                peers_.GetLastHeardTime(lead) <= set->change_time) {
       peers_.ProbePeer(lead, 1s);  // It may have restarted before it created the spec.
+      if (services_.now > set->change_time + services_.options.host_loss_timeout)
+        FinishCheck(key, receiver);
     } else if (!IsOrphaned(key, receiver)) {
       count += MarkOrphaned(key, receiver, OrphanCause::kUnknownToReceiver);
     }

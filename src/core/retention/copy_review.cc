@@ -40,7 +40,7 @@ void CopyStore::ReviewSlice() {
     }
     const CoflowKey key = entry->second;
     review_cursors_[receiver] = key + 1;
-    if (!is_sending_(key)) ApplyRemoval(key, receiver);
+    if (!is_sending_(key) || IsOrphaned(key, receiver)) ApplyRemoval(key, receiver);
     QueueCheck(key, receiver);
   }
 }

@@ -31,10 +31,12 @@ void OrphanManager::FinishReplay() {
   for (const OrphanTable::Id& id : stale_ids) table_.RemoveEntry(id);
 }
 
-void OrphanManager::HandleChange(const Holding& holding) {
-  if (holding.state == HoldingState::kRestored && !holding.is_refused) return;
-  const OrphanTable::Id id{holding.key, services_.options.host};
-  const Manifest* flows = holding.FindOrphanedFlows();
+void OrphanManager::HandleChange(CoflowKey key) {
+  const Holding* holding = inventory_.FindHolding(key);
+  if (holding != nullptr && holding->state == HoldingState::kRestored && !holding->is_refused)
+    return;
+  const OrphanTable::Id id{key, services_.options.host};
+  const Manifest* flows = holding != nullptr ? holding->FindOrphanedFlows() : nullptr;
   if (flows == nullptr) return table_.RemoveEntry(id);
   table_.AddEntry(id, OrphanCause::kNoManifest);
   table_.SetSize(id, flows->CountFlows(FlowState::kStored), flows->GetTotalSize());

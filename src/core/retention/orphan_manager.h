@@ -17,8 +17,8 @@ class OrphanManager {
   }
   // Call after the replay of the copy store, and before the holdings are loaded.
   void FinishReplay();
-  // Call after any change of the holding.
-  void HandleChange(const Holding& holding);
+  // Call after any change of the holding, which can have expired since.
+  void HandleChange(CoflowKey key);
   // Call before the fact table erases `id`, whose records are in `group`.
   void HandleFactErasure(const FactId& id, Group group);
   // `source` has offered a copy for `receiver`, and may count on this host from now on.

@@ -286,11 +286,11 @@ void StoredCoflows::HandleMembership() {
 bool StoredCoflows::PropagateChanges() {
   const std::vector<CoflowKey> holding_keys = inventory_.TakeChangedKeys();
   for (const CoflowKey key : holding_keys) {
+    orphans_.HandleChange(key);
     if (Holding* holding = inventory_.FindHolding(key)) {
       if (CoflowView* view = follower_.FindView(key))
         view->MergeOutcome(holding->outcome.GetStatuses());
       for (const CopyId& id : loader_.TakeSuspectFlows(*holding)) scrubber_.MarkUnreadable(id);
-      orphans_.HandleChange(*holding);
       receipts_.HandleChange(*holding);
       copy_receiver_.HandleChange(*holding);
       repairer_.HandleChange(*holding);
