@@ -20,7 +20,6 @@ constexpr Duration kShardQueryInterval = 20ms;
 constexpr Duration kShardQueryTimeout = 200ms;
 // From the last fault and the last change until every query must succeed again.
 constexpr Duration kShardRecoveryTime = 5s;
-constexpr Duration kRecordExpiryTime = 10s;
 constexpr int kRecoveryQueryCount = 20;
 
 SimulatedClusterOptions DrawShardCluster(uint64_t seed, Sampler& sampler) {
@@ -78,6 +77,7 @@ class ShardRun final : private SimulatedJob, private EventSink {
     cluster_.RunFor(1s);
     const std::vector<Fault> faults = report_.seed % 4 == 0 ? std::vector<Fault>() : DrawFaults();
     report_.fault_count = faults.size();
+    PrepareRestarts(faults);
     const SimulatedFaultInjector injector(cluster_, faults, *this, {&fleet_, &trees_, this});
     replay_share_ = faults.empty() ? 0 : sampler_.DrawLogUniform(0.001, 0.1);
     fleet_.StartChanges(cluster_.GetTime() + kShardQueryPeriod);
@@ -88,8 +88,6 @@ class ShardRun final : private SimulatedJob, private EventSink {
     cluster_.RunUntil([&] { return !fleet_.IsChanging(); }, 10min);
     cluster_.RunFor(kShardRecoveryTime);
     RunQueries(kRecoveryQueryCount, /*must_succeed=*/true, /*runs_trees=*/false);
-    // A joiner that has restarted with another id leaves a record, whose versions still count.
-    if (cluster_.GetOptions().joiner_count > 0) cluster_.RunFor(kRecordExpiryTime);
     for (int count = 0; count < kRecoveryQueryCount; count += 2) {
       trees_.StartQuery(/*must_succeed=*/true);
       cluster_.RunFor(2 * kShardQueryInterval);
@@ -150,6 +148,33 @@ class ShardRun final : private SimulatedJob, private EventSink {
       if (std::ranges::none_of(faults, conflicts)) faults.push_back(fault);
     }
     return faults;
+  }
+
+  // Makes half of the kills planned restarts, after which the clients repeat their gathers. Also
+  // notes the hosts that do not serve throughout.
+  void PrepareRestarts(const std::vector<Fault>& faults) {
+    using enum FaultKind;
+    for (const Fault& fault : faults) {
+      if (fault.kind != kKill && fault.kind != kPowerLoss && fault.kind != kClientRestart) continue;
+      restarted_hosts_.insert(fault.hosts.begin(), fault.hosts.end());
+      if (fault.kind != kKill || fault.duration.count() % 2 != 0) continue;
+      cluster_.GetQueue().Schedule(Time(fault.start), [this, hosts = fault.hosts] {
+        for (const HostId host : hosts) {
+          if (cluster_.GetHost(host).IsRunning()) cluster_.GetHost(host).AnnounceRestart();
+        }
+      });
+    }
+  }
+
+  // `error` is that of the aggregator of `partition`.
+  void CheckAbsence(uint64_t partition, const Error& error) {
+    if (error.code != ErrorCode::kNotFound || !error.message.starts_with("no host serves")) return;
+    for (size_t index = partition; index < aggregator_hosts_.size(); index += partition_count_) {
+      const HostId host = aggregator_hosts_[index];
+      if (!restarted_hosts_.contains(host) && cluster_.GetHost(host).GetIdConflictCount() == 0)
+        return AddViolation("shards/false-absence",
+                            fmt::format("{}, but host {} does", error.message, host));
+    }
   }
 
   void AddJoiners(std::vector<HostId>& hosts) {
@@ -278,6 +303,8 @@ class ShardRun final : private SimulatedJob, private EventSink {
   void AddReply(const GatherRequest& request, const ShardResult& shard, GatherResult& result) {
     if (!shard.result) {
       result.failure += shard.result.error().message + "; ";
+      if (request.service == kAggregatorService)
+        CheckAbsence(request.shard_ids[shard.shard_index], shard.result.error());
       return;
     }
     result.replied_indexes.insert(shard.shard_index);
@@ -355,6 +382,7 @@ class ShardRun final : private SimulatedJob, private EventSink {
   const size_t partition_count_ = 2 + sampler_.DrawIndex(4);
   const std::string aggregator_version_ = sampler_.DrawIndex(2) == 0 ? kAnyVersion : "";
   std::vector<HostId> aggregator_hosts_;  // Those of partition i are at i modulo the count.
+  std::set<HostId> restarted_hosts_;
   double replay_share_ = 0;
 };
 

@@ -69,6 +69,7 @@ struct GatherRequest {
   bool reports_versions = false;    // The client can decode GatherProgress::versions.
   bool reports_timings = false;     // The same for ShardResult::timing.
   bool has_unknown_parent = false;  // The node sets it if it does not have `parent_call_id`.
+  bool is_restarted = false;        // The node runs it a second time, with another version.
 };
 
 // The access list of a service's newest registration. The node sends it to the older ones whenever

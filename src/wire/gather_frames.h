@@ -260,19 +260,21 @@ struct ReplyFrame {
   std::optional<TreeVersion> tree_version;  // What the gathers nested in the call have used.
   HostDelays delays;
   RegistrationKind registration = RegistrationKind::kUnversioned;
+  // The nested gathers have drawn their version, and another would have suited them too.
+  bool is_version_provisional = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
           handler_time_us, queue_time_us);
-    const bool has_registration =
-        Codec::kIsDecoder || registration != RegistrationKind::kUnversioned;
+    const bool has_registration = is_version_provisional || Codec::kIsDecoder ||
+                                  registration != RegistrationKind::kUnversioned;
     const bool has_versions = has_registration || tree_version;
     if (has_versions || optional_wait_us > 0 || !delays.IsZero())
       SerializeTrailingFields(codec, optional_wait_us);
     if (has_versions || !delays.IsZero()) SerializeTrailingFields(codec, delays);
     if (has_versions) SerializeTrailingFields(codec, tree_version);
-    if (has_registration) SerializeTrailingFields(codec, registration);
+    if (has_registration) SerializeTrailingFields(codec, registration, is_version_provisional);
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
                   payload.size() <= size - ungranted_size &&

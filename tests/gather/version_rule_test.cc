@@ -155,6 +155,113 @@ TEST_F(VersionTest, RegistrationsOfAnyVersionAreReplicasOfEachVersion) {
   EXPECT_GT(process.call_count, 0);
 }
 
+// K1769.
+TEST_F(VersionTest, AHalfDeployedVersionDoesNotReplaceOneThatLacksAShard) {
+  StartLeaf(kLeafHost, {.shard_ids = ListIds(1, 16), .version = "v1"}).handler_time = 5ms;
+  StartLeaf(kOtherLeafHost, {.shard_ids = ListIds(0, 8), .version = "v2"});
+  StartAggregators();
+  list_steps = [](uint64_t partition) {
+    return std::vector<Step>{
+        {MakeServiceRequest(kTestService, ListIds(8 * partition, 8 * partition + 8))}};
+  };
+  for (int round = 0; round < 10; ++round)
+    EXPECT_EQ(std::ranges::count(RunTree().versions, "v1"), 15);
+}
+
+// K1746.
+TEST_F(VersionTest, AGatherForAnUnservedVersionHasAnOutcome) {
+  auto reasons = std::make_shared<std::vector<MissReason>>();
+  StartCluster({.host_count = 2, .on_outcome = [reasons](HostId, const OutcomeRecord& record) {
+                  reasons->push_back(record.miss_reason);
+                }});
+  StartLeaf(1, {.shard_ids = {0}, .version = "v2"});
+  EXPECT_EQ(RunGather(MakeRequest({0}, "v1")).error, ErrorCode::kNotFound);
+  EXPECT_THAT(*reasons, ElementsAre(MissReason::kShardFailed));
+}
+
+// U7.
+TEST_F(VersionTest, AnOldLibraryCannotNestAcrossNodesOnceTheServiceHasVersions) {
+  for (const bool has_ids : {true, false}) {
+    SetUp();
+    StartLeaf(kLeafHost, {});
+    GatherRequest request = AddressByHost(MakeServiceRequest(kTestService, {0}));
+    request.reports_versions = false;
+    InheritPriority({.call_id = 1000}, request);
+    EXPECT_THAT(RunQuery(request).versions, ElementsAre(""));
+    StartLeaf(kLeafHost, {.shard_ids = ListIds(0, has_ids ? 1 : 0), .version = "v1"});
+    EXPECT_THAT(RunQuery(request).versions, ElementsAre(kError));
+  }
+}
+
+// U34.
+TEST_F(VersionTest, ACanaryWithMoreShardsGetsItsShareUnlessTheTreeNeedsThem) {
+  StartLeaf(kLeafHost, {.shard_ids = ListIds(0, 4), .version = "v1"});
+  StartLeaf(kOtherLeafHost, {.shard_ids = ListIds(0, 5), .version = "v2", .weight = 25})
+      .handler_time = 5ms;
+  StartAggregators();
+  // The shards of each gather of the second aggregator.
+  std::vector<std::vector<uint64_t>> gathers{{3}};
+  list_steps = [&](uint64_t partition) {
+    std::vector<Step> steps;
+    for (const auto& ids : partition == 0 ? std::vector(1, ListIds(0, 3)) : gathers)
+      steps.push_back({MakeServiceRequest(kTestService, ids)});
+    return steps;
+  };
+  int canary_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    const QueryResult result = RunTree();
+    EXPECT_EQ(result.versions, std::vector(4, result.reported_version));
+    canary_count += result.reported_version == "v2" ? 1 : 0;
+  }
+  EXPECT_NEAR(canary_count, 40, 20);
+  EXPECT_EQ(GetLeadMetrics().version_conflicts, 0);
+  GatherRequest by_host = AddressByHost(MakeServiceRequest("aggregate", {0, 1}));
+  by_host.shards = {{1}, {2}};
+  for (const bool is_one_gather : {true, false}) {
+    gathers = {{3}, {4}};
+    if (is_one_gather) gathers = {{3, 4}};
+    for (int round = 0; round < 20; ++round) {
+      const QueryResult result = round % 2 == 0 ? RunTree() : RunQuery(by_host);
+      EXPECT_EQ(result.versions, std::vector<std::string>(5, "v2"));
+      EXPECT_EQ(result.reported_version, "v2");
+    }
+  }
+  EXPECT_EQ(cluster->SumMetrics().running_gathers, 0);
+}
+
+TEST_F(VersionTest, TentativeRepliesReachTheCallerThoughAnotherShardIsSilent) {
+  for (const char* version : {"v1", "v2"})
+    StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = version});
+  StartAggregators();
+  cluster->GetHost(2).Pause();
+  const QueryResult result = RunTree();
+  EXPECT_THAT(result.versions, ElementsAre(result.reported_version));
+}
+
+// U35. Only the second aggregator calls the dead host, and it replies last.
+TEST_F(VersionTest, TreesAvoidAVersionThatHasAShardOnlyOnADeadHost) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"}).handler_time = 5ms;
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0}, .version = "v2"});
+  StartLeaf(kRemoteHost, {.shard_ids = {1}, .version = "v2"});
+  StartAggregators();
+  cluster->GetHost(kRemoteHost).Kill();
+  GatherRequest request = MakeServiceRequest("aggregate", {0, 1}, "v2");
+  request.timeout = 500ms;
+  RunGather(request);
+  for (int round = 0; round < 20; ++round) EXPECT_THAT(RunTree().versions, ElementsAre("v1", "v1"));
+}
+
+TEST_F(VersionTest, TheVersionsOfASuspectedHostDoNotCount) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}});
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v2"});
+  StartAggregators();
+  cluster->GetHost(kOtherLeafHost).Kill();
+  ASSERT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().directory_suspicions > 0; }));
+  cluster->RunFor(500ms);
+  for (int round = 0; round < 10; ++round) EXPECT_THAT(RunTree().versions, ElementsAre("", ""));
+  EXPECT_THAT(RunTree("v1").versions, ElementsAre("", ""));
+}
+
 TEST_F(VersionTest, AVersionWithOtherShardIdsIsNotChosen) {
   StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
   StartLeaf(kOtherLeafHost, {.shard_ids = ListIds(10, 30), .version = "v2"});
@@ -168,23 +275,24 @@ TEST(GatherVersionTest, AReplyOfAnEarlierReleaseIsAnUnversionedUseOfAllServices)
   constexpr ServiceKey kOtherKey = 4;
   const GatherRequest request{.served_version = ""};
   for (const bool is_version_first : {true, false}) {
-    const auto tree = std::make_shared<TreeVersion>();
+    const auto tree = std::make_shared<SharedTree>();
     GatherVersion version(request, kOwnKey, {.version = ""}, tree);
-    ASSERT_TRUE(!is_version_first || tree->TryBind(kOtherKey, "v1"));
+    ASSERT_TRUE(!is_version_first || tree->uses.TryBind(kOtherKey, "v1"));
     EXPECT_NE(version.AddReply(request, 1, {}, /*reports_nested_gathers=*/false).has_value(),
               is_version_first);
-    EXPECT_EQ(tree->TryBind(kOtherKey, "v1"), is_version_first);
+    EXPECT_EQ(tree->uses.TryBind(kOtherKey, "v1"), is_version_first);
   }
 }
 
 // K1778.
 TEST(GatherVersionTest, AnOldLibraryMustNotRepeatAGatherThatHasRepliesOfNestedGathers) {
   const GatherRequest request{.served_version = ""};
-  GatherVersion version(request, 2, {.version = ""}, std::make_shared<TreeVersion>());
+  GatherVersion version(request, 2, {.version = ""}, std::make_shared<SharedTree>());
   for (const bool has_nested_gathers : {false, true}) {
     ReplyFrame frame;
     if (has_nested_gathers) frame.tree_version.emplace("v1");
-    ASSERT_EQ(version.AddReply(request, 1, frame, /*reports_nested_gathers=*/true), true);
+    ASSERT_EQ(version.AddReply(request, 1, frame, /*reports_nested_gathers=*/true),
+              GatherVersion::Verdict::kAccept);
     GatherProgress progress{.results = std::vector<ShardResult>(1)};
     version.FillReport(request, progress);
     EXPECT_EQ(progress.forbids_repetition, has_nested_gathers);

@@ -494,7 +494,13 @@ MUTANTS = [
     Mutant(
         "accept-the-versions-of-all-siblings",
         "shards/wrong-version",
-        [("core/gather/gather.cc", "if (*is_accepted)", r"\g<0> {} if (true)")],
+        [
+            (
+                "core/gather/gather.cc",
+                "if (*verdict == GatherVersion::Verdict::kAccept)",
+                r"\g<0> {} if (true)",
+            )
+        ],
     ),
     Mutant(
         "bind-no-unversioned-service",

@@ -4,6 +4,7 @@
 #include "base/intrusive_list.h"
 #include "base/requests.h"
 #include "core/gather/handler_time_model.h"
+#include "core/gather/shared_tree.h"
 #include "core/peer/retry.h"
 #include "core/transfer/outbound_transfer.h"
 
@@ -122,8 +123,8 @@ struct Call {
   RegistrationKind registration = RegistrationKind::kUnversioned;
   // Shared with the gathers that are nested in the call. Null until one starts, unless the lead has
   // sent a version.
-  std::shared_ptr<TreeVersion> tree_version;
-  bool has_nested_gathers = false;  // Its reply then reports `tree_version`.
+  std::shared_ptr<SharedTree> tree;
+  bool has_nested_gathers = false;  // Its reply then reports `tree`.
   uint32_t service_hash = 0;        // See HashServiceName.
   uint64_t call_id = 0;             // See ServiceCall.
   Duration timeout{};

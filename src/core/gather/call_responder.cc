@@ -17,18 +17,18 @@ constexpr size_t kMaxChecksPerTimeout = 1024;
 constexpr Duration kMinCheckInterval = 10ms;
 
 ReplyFrame MakeReplyFrame(const Call& call) {
-  return {
-      .key = call.key.first,
-      .shard_index = call.key.second,
-      .status = call.status,
-      .size = call.payload_size,
-      .checksum = call.checksum,
-      .handler_time_us = call.handler_time_us,
-      .queue_time_us = call.queue_time_us,
-      .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us),
-      .tree_version = call.has_nested_gathers ? std::optional(*call.tree_version) : std::nullopt,
-      .delays = call.host_delays,
-      .registration = call.registration};
+  return {.key = call.key.first,
+          .shard_index = call.key.second,
+          .status = call.status,
+          .size = call.payload_size,
+          .checksum = call.checksum,
+          .handler_time_us = call.handler_time_us,
+          .queue_time_us = call.queue_time_us,
+          .optional_wait_us = static_cast<uint32_t>(call.nested_cost.optional_wait / 1us),
+          .tree_version = call.has_nested_gathers ? std::optional(call.tree->uses) : std::nullopt,
+          .delays = call.host_delays,
+          .registration = call.registration,
+          .is_version_provisional = call.has_nested_gathers && call.tree->is_provisional};
 }
 
 std::optional<CallTimes> GetCallTimes(const Call& call) {

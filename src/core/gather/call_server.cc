@@ -17,21 +17,29 @@ void BindCallVersion(Call& call, const RequestBody& body, const CallRoute& route
   const bool is_beside_versions =
       route.registration == RegistrationKind::kUnversionedBesideVersions;
   if (!body.tree_version && !is_beside_versions) return;
-  call.tree_version = std::make_shared<TreeVersion>(body.tree_version.value_or(TreeVersion()));
-  if (is_beside_versions) call.tree_version->PreferUnversioned();
+  call.tree = std::make_shared<SharedTree>(SharedTree{body.tree_version.value_or(TreeVersion())});
+  if (is_beside_versions) call.tree->uses.PreferUnversioned();
   if (body.addressing == Addressing::kByHost && call.version != kAnyVersion) {
-    call.tree_version->TryBind(ComputeServiceKey(body.service_owner_uid, AsText(body.service)),
-                               call.version);
+    call.tree->uses.TryBind(ComputeServiceKey(body.service_owner_uid, AsText(body.service)),
+                            call.version);
   }
 }
 
-// Whether a nested gather on another node has run without the version that a local one has chosen.
-// A handler of kAnyVersion can then run again with that version.
-bool NeedsRunWithVersion(const Call& call, const AnswerRequest& answer) {
-  return answer.remote_tree_version && answer.remote_tree_version->GetVersion().empty() &&
-         call.tree_version && !call.tree_version->GetVersion().empty() &&
-         call.service->declaration.options.version == kAnyVersion &&
-         call.service->pool.GetWorkerCount() > 0;
+// The tree with which the handler must run again, if its gathers have needed another version than
+// the one with which they began. The tree of that run is decided, so there is no third.
+std::optional<TreeVersion> FindRerunTree(const Call& call, const AnswerRequest& answer) {
+  if (!call.tree) return std::nullopt;
+  if (const std::optional<std::string>& version = call.tree->better_version) {
+    TreeVersion tree(*version);
+    if (version->empty()) tree.ForbidChoice();
+    return tree;
+  }
+  // A nested gather on another node has run without the version that a local one has chosen.
+  const bool has_missed_version = answer.remote_tree_version &&
+                                  answer.remote_tree_version->GetVersion().empty() &&
+                                  !call.tree->uses.GetVersion().empty() &&
+                                  call.service->declaration.options.version == kAnyVersion;
+  return has_missed_version ? std::optional(call.tree->uses) : std::nullopt;
 }
 
 }  // namespace
@@ -183,8 +191,8 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
   if (found != nullptr && found->IsDroppedHedge() && !frame.is_hedge)
     EraseCall(*std::exchange(found, nullptr));
   // The lead repeats a call whose nested gathers chose another version than their siblings.
-  if (found != nullptr && found->tree_version && frame.body && frame.body->tree_version &&
-      !TreeVersion(*frame.body->tree_version).TryMerge(*found->tree_version)) {
+  if (found != nullptr && found->tree && frame.body && frame.body->tree_version &&
+      !TreeVersion(*frame.body->tree_version).TryMerge(found->tree->uses)) {
     EraseCall(*std::exchange(found, nullptr));
   }
   const bool is_new = found == nullptr;
@@ -370,15 +378,15 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
     calls_.Finish(call, CallState::kCancelled);
     return SetAckTime(call, kNever);
   }
-  if (NeedsRunWithVersion(call, answer)) return RunAgain(call);
+  if (auto tree = FindRerunTree(call, answer)) return RunAgain(call, std::move(*tree));
   calls_.SetPayload(call, nullptr);
   if (!answer.is_declined) call.failed_run = FailedRun::kReturned;
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return HandleFailedAnswer(call, reply.error(), answer.is_declined);
   if (answer.remote_tree_version) {
-    if (!call.tree_version) call.tree_version = std::make_shared<TreeVersion>();
+    if (!call.tree) call.tree = std::make_shared<SharedTree>();
     call.has_nested_gathers = true;
-    if (!call.tree_version->TryMerge(*answer.remote_tree_version)) {
+    if (!call.tree->uses.TryMerge(*answer.remote_tree_version)) {
       return FailCall(call, {ErrorCode::kConflict,
                              "a nested gather that ran on another node than its parent may have "
                              "used other versions than the rest of its tree"});
@@ -397,12 +405,13 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   responder_.WatchUnsentReply(call);
 }
 
-void CallServer::RunAgain(Call& call) {
+void CallServer::RunAgain(Call& call, TreeVersion tree) {
+  call.tree = std::make_shared<SharedTree>(SharedTree{std::move(tree)});
   ++services_.metrics.version_conflicts;
   SetState(call.state, CallState::kWaiting);
   call.call_id = ++last_call_id_;
-  call.service->queue.Insert(call);
-  call.service->RequestPoll();
+  if (!service_table_.RerouteCall(call))
+    FailCalls({&call}, "the service has given up the shard or the version");
 }
 
 void CallServer::HandleFailedAnswer(Call& call, const Error& error, bool is_declined) {

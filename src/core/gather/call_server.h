@@ -82,8 +82,8 @@ class CallServer {
   void UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason);
   void FailCalls(const std::vector<Call*>& calls, std::string_view reason);
   void FailCall(Call& call, const Error& error);
-  // Returns a call whose handler has just answered to its queue.
-  void RunAgain(Call& call);
+  // Returns a call whose handler has just answered to a queue.
+  void RunAgain(Call& call, TreeVersion tree);
   void HandleFailedAnswer(Call& call, const Error& error, bool is_declined);
   // The lead does not need the call. `rival_time` is that of GatherStatusFrame.
   void HandleCancellation(Call& call, Duration rival_time);

@@ -13,6 +13,9 @@ namespace coflow {
 namespace {
 
 constexpr uint8_t kMaxMixedReplyCount = 3;
+// The bounds on the tentative results that a gather holds back.
+constexpr Duration kMaxTentativeTime = 1s;
+constexpr uint64_t kMaxTentativeBytes = 16 << 20;
 
 Duration GetCallTime(const ReplyFrame& frame) {
   return frame.queue_time_us * 1us + frame.handler_time_us * 1us;
@@ -281,15 +284,19 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
       table_.HasReplica([this](HostId host) { return RunsEarlierRelease(host); })) {
     version_.BindOtherServicesUnversioned();
   }
-  const Result<bool> is_accepted = version_.AddReply(
+  const Result<GatherVersion::Verdict> verdict = version_.AddReply(
       request_, peer, frame, /*reports_nested_gathers=*/!RunsEarlierRelease(peer));
-  if (!is_accepted) {
-    const Error& error = is_accepted.error();
+  if (!verdict) {
+    const Error& error = verdict.error();
     HandleProgress(
         peer, {GetKey(), shard.index, CallProgress::kFailed, error.code, AsBytes(error.message)});
     return false;
   }
-  if (*is_accepted) return true;
+  if (*verdict == GatherVersion::Verdict::kAccept) return true;
+  if (*verdict == GatherVersion::Verdict::kRestartGather) {
+    DiscardTentativeReplies();
+    return false;
+  }
   if (peer != shard.host || shard.receiver) return false;
   ++services_.metrics.version_conflicts;
   writer_.RecordVersionConflict();
@@ -298,6 +305,34 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
   scheduler_.QueueRetry(shard);
   RequestPoll();
   return false;
+}
+
+Time Gather::GetCommitTime() const {
+  if (phase_ == Phase::kEnded || delivered_bytes_ > kMaxTentativeBytes) return Time::min();
+  return GetStartTime() + std::min(request_.timeout / 2, kMaxTentativeTime);
+}
+
+void Gather::DiscardTentativeReplies() {
+  ++services_.metrics.version_conflicts;
+  progress_.results.clear();
+  will_restart_ = miss_reason_ != MissReason::kCancelled;
+  Stop(MissReason::kShardFailed);
+}
+
+void Gather::QueueRestart() {
+  ++services_.metrics.gathers_stopped;
+  GatherRequest request = request_;
+  request.is_restarted = true;
+  request.is_hedge = false;
+  if (!request.IsById()) {
+    for (const Shard& shard : table_.GetShards()) {
+      ReplicaSet replicas = 1;
+      while (table_.HasReplicaOutside(shard, replicas)) replicas = replicas << 1 | 1;
+      request.shards.push_back(table_.ListReplicas(shard, replicas));
+    }
+  }
+  resources_.restarts.push_back(
+      {handle_, query_, std::move(request), version_.GetSharedTree(), is_parent_demoted_});
 }
 
 Time Gather::ComputeOverdueTime(const Shard& shard) const {
@@ -641,6 +676,7 @@ void Gather::NotifyPausedSenders() {
 }
 
 void Gather::Stop(MissReason reason) {
+  if (reason == MissReason::kCancelled) will_restart_ = false;
   if (phase_ == Phase::kEnded) return;
   SetState(phase_, Phase::kEnded);
   miss_reason_ = services_.now >= request_.deadline ? MissReason::kDeadline : reason;
@@ -684,9 +720,17 @@ void Gather::SendInitialRequests() {
 bool Gather::Poll() {
   if (services_.now >= request_.deadline) Stop(MissReason::kDeadline);
   if (phase_ == Phase::kPlanning) SendInitialRequests();
+  if (version_.HasTentativeReplies() && services_.now >= GetCommitTime() &&
+      !version_.CommitReplies()) {
+    DiscardTentativeReplies();
+  }
   is_poll_due_ = false;
   UpdatePortNeed();
   UpdateBatch();
+  if (will_restart_ && services_.now < request_.deadline) {
+    QueueRestart();
+    return false;
+  }
   if (phase_ == Phase::kEnded) {
     if (progress_.update) {
       services_.environment.SendReply(handle_, GatherProgress{.update = progress_.update});
@@ -697,7 +741,12 @@ bool Gather::Poll() {
     progress_.report_time = services_.now;
     RecordOutcome();
   }
-  if (progress_.update || (!progress_.results.empty() && services_.now >= report_time_)) {
+  if (version_.HasTentativeReplies()) {
+    if (progress_.update) {
+      services_.environment.SendReply(
+          handle_, GatherProgress{.update = std::exchange(progress_.update, std::nullopt)});
+    }
+  } else if (progress_.update || (!progress_.results.empty() && services_.now >= report_time_)) {
     result_batch_size_ = std::max(result_batch_size_, progress_.results.size());
     version_.FillReport(request_, progress_);
     services_.environment.SendReply(handle_, std::exchange(progress_, {}));
@@ -706,7 +755,11 @@ bool Gather::Poll() {
 
   Time timeout = GetStatus() == Status::kPending ? demotion_deadline_ : request_.deadline;
   if (phase_ == Phase::kRunning) {
-    if (!progress_.results.empty()) timeout = std::min(timeout, report_time_);
+    if (version_.HasTentativeReplies()) {
+      timeout = std::min(timeout, GetCommitTime());
+    } else if (!progress_.results.empty()) {
+      timeout = std::min(timeout, report_time_);
+    }
     UpdateSendersIfDue();
     if (!paused_calls_.empty() && !IsPaused()) NotifyPausedSenders();
     timeout = std::min({timeout, monitor_.GetCheckTime(), ComputeRenewalTime()});

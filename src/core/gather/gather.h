@@ -13,6 +13,15 @@
 
 namespace coflow {
 
+// A gather that has ended without a report, and must run again in the same tree.
+struct GatherRestart {
+  RequestHandle handle;
+  Query query;
+  GatherRequest request;
+  std::shared_ptr<SharedTree> tree;
+  bool is_parent_demoted = false;
+};
+
 // What the gathers of one lead share. The lead owns it.
 struct GatherResources {
   Ports& ports;
@@ -30,6 +39,7 @@ struct GatherResources {
   // For each uid, the gathers that `planned_count` counts, by deadline.
   absl::btree_map<uint32_t, absl::btree_set<std::pair<Time, CoflowKey>>> planned_gathers;
   std::vector<NestedEnd> nested_ends;
+  std::vector<GatherRestart> restarts;
   RequestBatcher batcher{ports};
 };
 
@@ -125,6 +135,11 @@ class Gather final : private InboundGroup {
   [[nodiscard]] bool RunsEarlierRelease(HostId host) const;
   // Returns false if the reply contradicts the tree. The call is then repeated, or fails.
   bool AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame);
+  // Until then the results of tentative replies wait for the other shards; see GatherVersion.
+  [[nodiscard]] Time GetCommitTime() const;
+  // Ends the gather without them, and has it run again unless its time is up or it is cancelled.
+  void DiscardTentativeReplies();
+  void QueueRestart();
   void AcceptData(Shard& shard, uint64_t offset, Bytes bytes);
   [[nodiscard]] Time ComputeOverdueTime(const Shard& shard) const;
   void StartOverdueTransfers();
@@ -169,6 +184,7 @@ class Gather final : private InboundGroup {
   std::optional<DemotionCause> demotion_cause_;
   bool is_parent_demoted_ = false;  // Its delays then say nothing about the load.
   bool is_poll_due_ = false;
+  bool will_restart_ = false;
   bool is_answered_ = false;                                    // See RequestBatcher::RecordAnswer.
   GatherProgress progress_;                                     // Not yet reported.
   Time report_time_;                                            // Its results may wait until then.

@@ -18,18 +18,23 @@ GatherLayer::GatherLayer(Ports& ports, Directory& directory)
       [this](HostId peer, size_t room) { return outliers_.EncodeFrame(peer, room); });
 }
 
-std::shared_ptr<TreeVersion> GatherLayer::ShareTreeVersion(ClientId client, uint32_t uid,
-                                                           const GatherRequest& request) {
-  if (request.parent_call_id == 0) return std::make_shared<TreeVersion>(request.tree_version);
+std::shared_ptr<SharedTree> GatherLayer::ShareTreeVersion(ClientId client, uint32_t uid,
+                                                          GatherRequest& request) {
+  const auto make_tree = [&] {
+    return std::make_shared<SharedTree>(SharedTree{request.tree_version});
+  };
+  if (request.parent_call_id == 0) return make_tree();
   Call* parent = server_.FindRunningCall(client, request.parent_call_id);
   if (parent == nullptr) parent = server_.FindRunningCallOfUser(uid, request.parent_call_id);
-  if (parent != nullptr) parent->has_nested_gathers = true;
-  if (parent != nullptr && parent->tree_version) return parent->tree_version;
-  auto version = std::make_shared<TreeVersion>(request.tree_version);
-  if (parent != nullptr) parent->tree_version = version;
+  request.has_unknown_parent = parent == nullptr;
+  std::shared_ptr<SharedTree> tree = parent != nullptr && parent->tree ? parent->tree : make_tree();
+  if (parent != nullptr) {
+    parent->has_nested_gathers = true;
+    parent->tree = tree;
+  }
   if (parent == nullptr || !peers_.HasCapability(parent->spec.lead, Capability::kDirectory))
-    version->ForbidChoice();
-  return version;
+    tree->uses.ForbidChoice();
+  return tree;
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
@@ -42,7 +47,7 @@ Result<> GatherLayer::StartGather(RequestHandle handle, uint32_t uid, GatherRequ
   const Call* parent = request.parent_call_id == 0
                            ? nullptr
                            : server_.FindRunningCall(handle.client, request.parent_call_id);
-  std::shared_ptr<TreeVersion> version = ShareTreeVersion(handle.client, uid, request);
+  std::shared_ptr<SharedTree> version = ShareTreeVersion(handle.client, uid, request);
   return lead_.Start(handle, uid, std::move(request), parent, std::move(version));
 }
 

@@ -76,7 +76,7 @@ Duration GatherLead::MeasureAge(ClientId client, const GatherRequest& request) {
 }
 
 Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request,
-                           const Call* parent, std::shared_ptr<TreeVersion> parent_version) {
+                           const Call* parent, std::shared_ptr<SharedTree> parent_version) {
   if (auto checked = CheckRequest(uid, request); !checked) return checked;
   if (gathers_by_handle_.contains({handle.client, handle.request_id})) {
     return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
@@ -88,11 +88,10 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     payload = std::move(*resident);
   }
   request.service_owner_uid = request.service_owner_uid.value_or(uid);
-  auto tree_version = resources_.model.resolver.Resolve(request, std::move(parent_version));
-  if (!tree_version) return tl::unexpected(std::move(tree_version.error()));
+  request.sibling_count = parent != nullptr ? parent->tree_call_count : 1;
   request.deadline = std::min(request.deadline, services_.now + request.timeout);
-  const Time deadline = request.deadline;
-  ++services_.metrics.gathers_started;
+  Result<GatherVersion> version = Resolve(handle, uid, request, std::move(parent_version));
+  if (!version) return tl::unexpected(std::move(version.error()));
   const GatherId id{services_.options.host, services_.options.boot_id, ++last_sequence_};
   Query query = DescribeQuery(request, uid, id.GetKey());
   query.age = MeasureAge(handle.client, request);
@@ -101,30 +100,57 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     ReportShedGather(services_, handle, query, request, *cause);
     return {};
   }
+  request.shedding_rank = query.rank;
+  request.parent_call_id = parent != nullptr ? parent->call_id : 0;
+  if (parent != nullptr) request.is_hedge = parent->spare_reason == SpareReason::kHedge;
+  request.failover_count = parent != nullptr ? parent->failover_count : 0;
+  AddGather(id, handle, query, std::move(request), std::move(*version),
+            /*is_parent_demoted=*/parent != nullptr && parent->status == Status::kDemoted);
+  return {};
+}
+
+Result<GatherVersion> GatherLead::Resolve(RequestHandle handle, uint32_t uid,
+                                          GatherRequest& request,
+                                          std::shared_ptr<SharedTree> tree) {
+  ++services_.metrics.gathers_started;
+  Result<GatherVersion> version = resources_.model.resolver.Resolve(request, std::move(tree));
+  if (!version) RecordUnsentGather(services_, handle, uid, request, /*shedding_cause=*/nullptr);
+  return version;
+}
+
+void GatherLead::AddGather(const GatherId& id, RequestHandle handle, const Query& query,
+                           GatherRequest request, GatherVersion version, bool is_parent_demoted) {
   for (size_t index = 0; !request.IsById() && index < request.shards.size(); ++index) {
     if (const HostId host = request.shards[index].front(); !directory_.ContainsHost(host))
       unknown_shards_[id.GetKey()].emplace_back(index, host);
   }
-  request.shedding_rank = query.rank;
-  request.parent_call_id = parent != nullptr ? parent->call_id : 0;
-  if (parent != nullptr) request.is_hedge = parent->spare_reason == SpareReason::kHedge;
-  request.sibling_count = parent != nullptr ? parent->tree_call_count : 1;
-  request.failover_count = parent != nullptr ? parent->failover_count : 0;
+  const uint32_t uid = query.uid;
   gather_counts_.Add(uid);
   shard_counts_.Add(uid, request.shards.size());
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
   auto gather = std::make_unique<Gather>(resources_, id, handle, query, std::move(request),
-                                         std::move(history), std::move(*tree_version));
+                                         std::move(history), std::move(version));
   request_bytes_by_uid_[uid] += gather->SumRequestBytes();
   gathers_by_handle_[{handle.client, handle.request_id}] = gather.get();
-  if (parent != nullptr) {
-    nested_gathers_.emplace(parent->call_id, id.GetKey());
-    if (parent->status == Status::kDemoted) gather->DemoteWithParent();
-  }
-  if (!gather->IsHeld()) waiting_gathers_.emplace(uid, deadline, id.GetKey());
+  if (gather->GetParentCallId() != 0)
+    nested_gathers_.emplace(gather->GetParentCallId(), id.GetKey());
+  if (is_parent_demoted) gather->DemoteWithParent();
+  if (!gather->IsHeld()) waiting_gathers_.emplace(uid, gather->GetDeadline(), id.GetKey());
   gathers_.emplace(id.GetKey(), std::move(gather));
   ActivateGathers();
-  return {};
+}
+
+void GatherLead::RestartGathers() {
+  for (auto& [handle, query, request, tree, is_parent_demoted] :
+       std::exchange(resources_.restarts, {})) {
+    Result<GatherVersion> version = Resolve(handle, query.uid, request, std::move(tree));
+    if (!version) {
+      services_.environment.SendReply(handle, std::move(version.error()));
+      continue;
+    }
+    AddGather({services_.options.host, services_.options.boot_id, ++last_sequence_}, handle, query,
+              std::move(request), std::move(*version), is_parent_demoted);
+  }
 }
 
 void GatherLead::FailUnknownShards(Gather& gather) {
@@ -267,6 +293,7 @@ bool GatherLead::Poll() {
     gathers_.erase(found);
   }
   resources_.changed_keys.clear();
+  if (!resources_.restarts.empty()) RestartGathers();
   ActivateGathers();
   return std::exchange(resources_.has_new_demands, false);
 }

@@ -17,7 +17,7 @@ class GatherLead {
 
   // `parent` is the running call that the gather is nested in, or null.
   Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, const Call* parent,
-                 std::shared_ptr<TreeVersion> parent_version);
+                 std::shared_ptr<SharedTree> parent_version);
   void UpdateNestedGathers(const ParentUpdate& update);
   std::vector<NestedDemotion> TakeNestedDemotions() {
     return std::exchange(resources_.nested_demotions, {});
@@ -52,6 +52,12 @@ class GatherLead {
  private:
   // Also removes the replicas that are not in the cluster. A shard keeps one if all are unknown.
   [[nodiscard]] Result<> CheckRequest(uint32_t uid, GatherRequest& request) const;
+  // Counts the gather as started, and records its outcome if it has no version.
+  Result<GatherVersion> Resolve(RequestHandle handle, uint32_t uid, GatherRequest& request,
+                                std::shared_ptr<SharedTree> tree);
+  void AddGather(const GatherId& id, RequestHandle handle, const Query& query,
+                 GatherRequest request, GatherVersion version, bool is_parent_demoted);
+  void RestartGathers();
   std::shared_ptr<ServiceHistory> GetHistory(ServiceNameView name);
   // For Query::age.
   Duration MeasureAge(ClientId client, const GatherRequest& request);

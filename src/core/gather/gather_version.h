@@ -1,5 +1,8 @@
 // What one gather binds in its tree and reports to its caller. Both come from the registrations
 // that answer; ChooseVersion only decides which are asked. See journal/tree-version.md.
+//
+// Replies whose version is provisional are tentative: the gather holds their results back, so that
+// it can start again if another shard needs another version.
 #pragma once
 
 #include "core/gather/version_chooser.h"
@@ -8,20 +11,31 @@ namespace coflow {
 
 class GatherVersion {
  public:
-  // `tree` is shared with the gather's parent call, and with the other gathers that are nested in
-  // it.
-  GatherVersion(const GatherRequest& request, ServiceKey key, const VersionChoice& choice,
-                std::shared_ptr<TreeVersion> tree);
+  enum class Verdict : uint8_t {
+    kAccept,
+    kRepeatCall,     // Its nested gathers contradict the tree, which another run can mend.
+    kRestartGather,  // The tree contradicts the tentative replies.
+  };
 
-  [[nodiscard]] const TreeVersion& GetTree() const { return *tree_; }
+  GatherVersion(const GatherRequest& request, ServiceKey key, const VersionChoice& choice,
+                std::shared_ptr<SharedTree> tree);
+
+  // Without the uses of tentative replies.
+  [[nodiscard]] const TreeVersion& GetTree() const { return tree_->uses; }
+  [[nodiscard]] const std::shared_ptr<SharedTree>& GetSharedTree() const { return tree_; }
   // Whether the nested gathers of a reply would add a binding or a version.
   [[nodiscard]] bool WouldChangeTree(const TreeVersion& nested_uses) const;
-  void BindOtherServicesUnversioned() { tree_->BindOtherServices(VersionBinding::kUnversioned); }
+  void BindOtherServicesUnversioned() {
+    tree_->uses.BindOtherServices(VersionBinding::kUnversioned);
+  }
 
-  // Adds what the reply of `host` has used to the tree. Returns false if its nested gathers
-  // contradict the tree, which another run of the call can mend, and an error if no run can.
-  Result<bool> AddReply(const GatherRequest& request, HostId host, const ReplyFrame& frame,
-                        bool reports_nested_gathers);
+  // Adds what the reply of `host` has used. Fails if no run of its call can suit the tree.
+  Result<Verdict> AddReply(const GatherRequest& request, HostId host, const ReplyFrame& frame,
+                           bool reports_nested_gathers);
+  [[nodiscard]] bool HasTentativeReplies() const { return tentative_tree_ != nullptr; }
+  // Adds their uses to the tree, and allows no further ones. Returns false if another gather has
+  // contradicted them meanwhile.
+  bool CommitReplies();
   // Adds the versions to `progress`, unless the caller has them.
   void FillReport(const GatherRequest& request, GatherProgress& progress);
 
@@ -29,12 +43,17 @@ class GatherVersion {
   // The version of the registration that has answered, as far as it binds the service.
   [[nodiscard]] std::string_view GetReplyVersion(const GatherRequest& request,
                                                  RegistrationKind kind) const;
+  // Adds the uses of a reply to `tree`. Returns false if its nested gathers contradict that.
+  Result<bool> MergeReply(const GatherRequest& request, HostId host, const ReplyFrame& frame,
+                          bool reports_nested_gathers, TreeVersion& tree) const;
 
-  std::shared_ptr<TreeVersion> tree_;
+  std::shared_ptr<SharedTree> tree_;
+  std::unique_ptr<TreeVersion> tentative_tree_;
   ServiceKey key_;
   bool is_nested_;
-  bool is_bound_;        // The tree has the binding that every reply would add.
-  bool skips_versions_;  // See VersionChoice.
+  bool is_bound_;          // The tree has the binding that every reply would add.
+  bool skips_versions_;    // See VersionChoice.
+  bool can_hold_replies_;  // The caller has no result, and the gather has not started again.
   bool has_unversioned_reply_ = false;
   bool has_versioned_reply_ = false;  // Or one of kAnyVersion.
   bool has_nested_uses_ = false;

@@ -86,21 +86,22 @@ ServiceTable::ServiceMap::iterator ServiceTable::FindNamesakes(const Service& se
   return services_by_name_.find(ServiceNameView(service.owner_uid, service.declaration.service));
 }
 
+bool ServiceTable::RerouteCall(Call& call) {
+  const Result<CallRoute> route = RouteCall(
+      FindNamesakes(*call.service)->second,
+      {call.spec.owner_uid, call.version, call.shard_id, !call.shard_id}, services_.options.host);
+  // A call that had no declared shard may still name one in its payload.
+  if (!route || route->shard_id != call.shard_id) return false;
+  call.service = route->service;
+  call.service_id = route->service->id;
+  call.service->queue.Insert(call);
+  call.service->RequestPoll();
+  return true;
+}
+
 void ServiceTable::RerouteCalls(Service& service, std::vector<Call*>& unserved_calls) {
-  std::list<Service>& namesakes = FindNamesakes(service)->second;
   for (Call* call : service.queue.TakeCalls()) {
-    const Result<CallRoute> route =
-        RouteCall(namesakes, {call->spec.owner_uid, call->version, call->shard_id, !call->shard_id},
-                  services_.options.host);
-    // A call that had no declared shard may still name one in its payload.
-    if (!route || route->shard_id != call->shard_id) {
-      unserved_calls.push_back(call);
-      continue;
-    }
-    call->service = route->service;
-    call->service_id = route->service->id;
-    call->service->queue.Insert(*call);
-    call->service->RequestPoll();
+    if (!RerouteCall(*call)) unserved_calls.push_back(call);
   }
 }
 

@@ -34,6 +34,8 @@ class ServiceTable {
   void SetPublishing(bool is_publishing) { directory_.SetRegistrationsHidden(!is_publishing); }
   // Fails unless a service has workers for the call, and its caller may use them.
   Result<CallRoute> Route(const RequestBody& body, const CallTarget& target);
+  // Queues `call`, which is in no queue, at the best service for its shard and version, if any.
+  bool RerouteCall(Call& call);
   // Null unless the service has a registration.
   Service* Find(uint64_t service_id);
 
@@ -69,8 +71,7 @@ class ServiceTable {
   RegistrationRange FindRegistrations(ClientId client, std::optional<uint64_t> request_id);
   // The services that have the owner and the name of `service`, which is one of them.
   ServiceMap::iterator FindNamesakes(const Service& service);
-  // Gives each queued call of `service` to the best service for its shard and version. Appends
-  // those that have none to `unserved_calls`.
+  // Reroutes each queued call of `service`, and appends the others to `unserved_calls`.
   void RerouteCalls(Service& service, std::vector<Call*>& unserved_calls);
   void EraseService(Service& service);
   // Makes the directory show `declaration` for the service. It changes nothing if it fails.

@@ -16,11 +16,11 @@ bool IsPreferred(const GatherRequest& request, HostId host) {
 }  // namespace
 
 Result<GatherVersion> ShardResolver::Resolve(GatherRequest& request,
-                                             std::shared_ptr<TreeVersion> tree_version) {
+                                             std::shared_ptr<SharedTree> tree) {
   if (request.version &&
-      (request.version->empty() || *request.version != tree_version->GetVersion())) {
-    tree_version = std::make_shared<TreeVersion>(*request.version);
-    if (request.version->empty() || request.parent_call_id != 0) tree_version->ForbidChoice();
+      (request.version->empty() || *request.version != tree->uses.GetVersion())) {
+    tree = std::make_shared<SharedTree>(SharedTree{TreeVersion(*request.version)});
+    if (request.version->empty() || request.parent_call_id != 0) tree->uses.ForbidChoice();
   }
   const uint32_t owner_uid = request.service_owner_uid.value_or(0);
   // A root by host asks for the version that it names, or for none.
@@ -29,11 +29,11 @@ Result<GatherVersion> ShardResolver::Resolve(GatherRequest& request,
                                     : nullptr;
   const ServiceKey key = ComputeServiceKey(owner_uid, request.service);
   Result<VersionChoice> choice =
-      ChooseVersion(services_, selector_, service, key, request, *tree_version);
+      ChooseVersion(services_, directory_, selector_, service, key, request, *tree);
   if (!choice && choice.error().code == ErrorCode::kNotFound) {
-    const bool is_unversioned = tree_version->GetBinding(key) == VersionBinding::kUnversioned;
+    const bool is_unversioned = tree->uses.GetBinding(key) == VersionBinding::kUnversioned;
     const std::string version =
-        request.version.value_or(is_unversioned ? "" : tree_version->GetVersion());
+        request.version.value_or(is_unversioned ? "" : tree->uses.GetVersion());
     return tl::unexpected(directory_.ExplainAbsence(std::move(choice.error()), owner_uid,
                                                     request.service, version, std::nullopt));
   }
@@ -44,7 +44,7 @@ Result<GatherVersion> ShardResolver::Resolve(GatherRequest& request,
   } else {
     request.version = choice->version == "" ? std::nullopt : choice->version;
   }
-  return GatherVersion(request, key, *choice, std::move(tree_version));
+  return GatherVersion(request, key, *choice, std::move(tree));
 }
 
 ReplicaList ShardResolver::FindReplicas(const GatherRequest& request, size_t shard_index) {

@@ -13,12 +13,12 @@ class ShardResolver {
       : services_(services), directory_(directory), selector_(selector) {}
 
   // Fills in the `served_version` of `request` and, if it is by id, its `shards` and `preferences`.
-  // `service_owner_uid` must be set. The gather belongs to the tree of `tree_version`,
+  // `service_owner_uid` must be set. The gather belongs to `tree`,
   // unless the caller has named another version.
   //
   // A shard that no host serves gets this host as its replica, which refuses the call. So it takes
   // the path of any other failed shard, which includes ShardTable::AddNewReplicas.
-  Result<GatherVersion> Resolve(GatherRequest& request, std::shared_ptr<TreeVersion> tree_version);
+  Result<GatherVersion> Resolve(GatherRequest& request, std::shared_ptr<SharedTree> tree);
   // Succeeds if the gather is by host, or some host serves the shard.
   Result<> CheckServed(const GatherRequest& request, size_t shard_index);
   // The hosts that serve the shard now, with the gather's version or with kAnyVersion.

@@ -34,20 +34,31 @@ auto MakeUnknownVersionError(const ServiceEntry* service, const GatherRequest& r
       known.empty() ? "it has no registration with shard ids" : "its versions are " + known);
 }
 
-bool HasVersions(const ServiceEntry* service) {
-  return service != nullptr && std::ranges::any_of(service->versions, [](const auto& entry) {
-           return IsNamedVersion(entry.first);
-         });
+bool HasUnsuspectedHost(const Directory& directory, const VersionEntry& version) {
+  return std::ranges::any_of(version.replicas, [&](const auto& entry) {
+    return !std::ranges::all_of(entry.second,
+                                [&](HostId host) { return directory.IsSuspected(host); });
+  });
+}
+
+// A version that only suspected hosts have does not count beside running unversioned registrations.
+bool HasVersions(const Directory& directory, const ServiceEntry* service) {
+  if (service == nullptr) return false;
+  const auto unversioned = service->versions.find("");
+  return std::ranges::any_of(service->versions, [&](const auto& entry) {
+    return IsNamedVersion(entry.first) &&
+           (unversioned == service->versions.end() || HasUnsuspectedHost(directory, entry.second) ||
+            !HasUnsuspectedHost(directory, unversioned->second));
+  });
 }
 
 // The version that the caller or the tree demands. Absent if a gather by id may draw one, or if the
 // hosts of a gather by host decide.
 std::optional<std::string> FindRequiredVersion(const ServiceEntry* service, ServiceKey key,
                                                const GatherRequest& request,
-                                               const TreeVersion& tree) {
+                                               const TreeVersion& tree, bool has_versions) {
   const std::string& version = tree.GetVersion();
   const VersionBinding binding = tree.GetBinding(key);
-  const bool has_versions = HasVersions(service);
   if (request.version) {
     // A later phase in one handler, on a service whose nested gathers have the tree's version.
     const bool is_exempt =
@@ -88,19 +99,32 @@ Result<> CheckTracked(const GatherRequest& request) {
       request.service);
 }
 
-Result<VersionChoice> ChooseVersion(NodeServices& services, ReplicaSelector& selector,
-                                    const ServiceEntry* service, ServiceKey key,
-                                    const GatherRequest& request, TreeVersion& tree) {
-  const bool has_versions = HasVersions(service);
+Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& directory,
+                                    ReplicaSelector& selector, const ServiceEntry* service,
+                                    ServiceKey key, const GatherRequest& request,
+                                    SharedTree& shared_tree) {
+  TreeVersion& tree = shared_tree.uses;
+  const bool has_versions = HasVersions(directory, service);
   if (has_versions) {
     if (auto tracked = CheckTracked(request); !tracked) return tl::unexpected(tracked.error());
   }
   std::optional<std::string> version = request.served_version;
-  if (!version) version = FindRequiredVersion(service, key, request, tree);
+  if (!version) version = FindRequiredVersion(service, key, request, tree, has_versions);
+  bool is_provisional = false;
   if (!version) {
     if (!request.IsById()) return VersionChoice{};
-    version = DrawVersion(services, selector, *service, request);
+    VersionDraw::Outcome outcome{service->versions.begin()->first};
+    if (service->versions.size() > 1)
+      outcome = VersionDraw(services, directory, selector, *service, request).Draw();
+    version = std::move(outcome.version);
+    is_provisional = outcome.has_alternative && has_versions;
   } else if (request.IsById() && !request.served_version) {
+    if (service != nullptr && shared_tree.drawn_service == key) {
+      const VersionDraw draw(services, directory, selector, *service, request);
+      std::string drawn = draw.Draw().version;
+      if (drawn != kAnyVersion && draw.GetReachableCount(drawn) > draw.GetReachableCount(*version))
+        shared_tree.better_version = std::move(drawn);
+    }
     if (service == nullptr) {
       if (request.version || !version->empty())
         return MakeUnknownVersionError(service, request, *version, tree);
@@ -126,7 +150,12 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, ReplicaSelector& sel
                          : ", since it has a host of 0.6.0 or more than 16 services");
   }
   if (choice.skips_versions) bound.PreferUnversioned();
-  if (choice.is_bound) tree = std::move(bound);
+  if (!choice.is_bound) return choice;
+  tree = std::move(bound);
+  if (is_provisional) {
+    shared_tree.is_provisional = true;
+    shared_tree.drawn_service = key;
+  }
   return choice;
 }
 

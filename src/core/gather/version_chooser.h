@@ -1,6 +1,7 @@
 // Chooses the version of its service that a gather asks for; see docs/shards.md.
 #pragma once
 
+#include "core/gather/shared_tree.h"
 #include "core/gather/version_draw.h"
 
 namespace coflow {
@@ -17,9 +18,9 @@ struct VersionChoice {
 // is recorded in `tree` unless the gather has no replica to ask. A gather by id fails if no host
 // serves the version that it needs. `service` is null if no host serves any, and `key` is its
 // versionless key.
-Result<VersionChoice> ChooseVersion(NodeServices& services, ReplicaSelector& selector,
-                                    const ServiceEntry* service, ServiceKey key,
-                                    const GatherRequest& request, TreeVersion& tree);
+Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& directory,
+                                    ReplicaSelector& selector, const ServiceEntry* service,
+                                    ServiceKey key, const GatherRequest& request, SharedTree& tree);
 
 // For a gather of a service that has versions. Fails if its tree cannot learn what it has used.
 Result<> CheckTracked(const GatherRequest& request);

@@ -8,28 +8,6 @@ namespace {
 // A version that has gained a shard since then may still lack it in the directory of another lead.
 constexpr Duration kPropagationTime = 1s;
 
-// Only the versions with the highest coverage take part in the draw. Its counts are of distinct
-// shards.
-struct Coverage {
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
-  auto operator<=>(const Coverage&) const = default;
-
-  bool has_weight = false;
-  // `reachable_count`, and as many of the version's other shards as the siblings probably need.
-  size_t tree_count = 0;
-  size_t reachable_count = 0;  // Of the gather's shards, as is the next.
-  size_t served_count = 0;
-  // These two are only for a nested gather.
-  size_t total_count = 0;
-  bool is_propagated = false;
-};
-
-struct VersionCandidate {
-  const std::string* name = nullptr;
-  const VersionEntry* entry = nullptr;
-  Coverage coverage;
-};
-
 const VersionEntry* FindVersionEntry(const ServiceEntry* service, std::string_view version) {
   if (service == nullptr) return nullptr;
   const auto found = service->versions.find(version);
@@ -45,31 +23,6 @@ std::span<const HostId> FindShardHosts(const VersionEntry* version, uint64_t sha
 bool HaveCommonShard(const VersionEntry& left, const VersionEntry& right) {
   return std::ranges::any_of(
       left.replicas, [&](const auto& entry) { return right.replicas.contains(entry.first); });
-}
-
-Coverage MeasureOwnCoverage(ReplicaSelector& selector, const VersionReplicas& replicas,
-                            std::span<const uint64_t> shard_ids) {
-  Coverage coverage;
-  for (const uint64_t id : shard_ids) {
-    const ReplicaList hosts = replicas.FindHosts(id);
-    coverage.served_count += hosts.empty() ? 0 : 1;
-    coverage.reachable_count +=
-        std::ranges::any_of(hosts, [&](HostId host) { return selector.CheckReachable(host); });
-  }
-  coverage.tree_count = coverage.reachable_count;
-  return coverage;
-}
-
-// The siblings of a nested gather need other shards of the same version: about as many as this one
-// each, and from the same range of ids.
-void AddSiblingCoverage(std::span<VersionCandidate> candidates, size_t sibling_shard_count) {
-  const VersionEntry& best =
-      *std::ranges::max_element(candidates, {}, &VersionCandidate::coverage)->entry;
-  for (auto& [name, entry, coverage] : candidates) {
-    if (coverage.served_count > 0 || HaveCommonShard(best, *entry))
-      coverage.tree_count +=
-          std::min(coverage.total_count - coverage.served_count, sibling_shard_count);
-  }
 }
 
 // From 0 to 1. The gathers of one tree have the same rank, so they draw the same number. Multiples
@@ -107,37 +60,89 @@ size_t VersionReplicas::CountShards() const {
          });
 }
 
-std::string DrawVersion(NodeServices& services, ReplicaSelector& selector,
-                        const ServiceEntry& service, const GatherRequest& request) {
-  if (service.versions.size() == 1) return service.versions.begin()->first;
+VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
+                         ReplicaSelector& selector, const ServiceEntry& service,
+                         const GatherRequest& request)
+    : services_(services), request_(request) {
   std::vector<uint64_t> ids = request.shard_ids;
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  std::vector<VersionCandidate> candidates;
+  const auto is_reachable = [&](HostId host) {
+    return selector.CheckReachable(host) && !directory.IsSuspected(host);
+  };
   for (const auto& [name, version] : service.versions) {
     const VersionReplicas replicas(&service, name);
-    Coverage coverage = MeasureOwnCoverage(selector, replicas, ids);
-    coverage.has_weight = version.weight_sum > 0;
+    Coverage coverage{.has_weight = version.weight_sum > 0};
+    for (const uint64_t id : ids) {
+      const ReplicaList hosts = replicas.FindHosts(id);
+      coverage.served_count += hosts.empty() ? 0 : 1;
+      coverage.reachable_count += std::ranges::any_of(hosts, is_reachable) ? 1 : 0;
+    }
+    coverage.tree_count = coverage.reachable_count;
     if (request.shedding_rank) {
       coverage.total_count = replicas.CountShards();
       coverage.is_propagated = services.now >= version.last_new_shard_time + kPropagationTime;
     }
-    candidates.push_back({&name, &version, coverage});
+    candidates_.push_back({&name, &version, coverage});
   }
-  if (request.shedding_rank)
-    AddSiblingCoverage(candidates, (request.sibling_count - 1) * ids.size());
-  const Coverage best = std::ranges::max(candidates, {}, &VersionCandidate::coverage).coverage;
+  if (!request.shedding_rank) return;
+  AddSiblingCoverage((request.sibling_count - 1) * ids.size());
+  AdmitHeavierVersions();
+}
+
+// The siblings of a nested gather need other shards of the same version: about as many as this one
+// each, and from the same range of ids. A version that no running host serves has none for them.
+void VersionDraw::AddSiblingCoverage(size_t sibling_shard_count) {
+  const VersionEntry& best = *FindBest().entry;
+  for (auto& [name, entry, coverage] : candidates_) {
+    if (coverage.served_count > 0 ? coverage.reachable_count == 0 : !HaveCommonShard(best, *entry))
+      continue;
+    coverage.tree_count +=
+        std::min(coverage.total_count - coverage.served_count, sibling_shard_count);
+  }
+}
+
+// A version with fewer shards than the best is usually still being deployed. But one with a higher
+// weight is meant to get the queries, and the siblings may not need the shards that it lacks. If
+// one does, its reply makes the lead start again; see GatherVersion.
+void VersionDraw::AdmitHeavierVersions() {
+  const Candidate best = FindBest();
+  for (auto& [name, entry, coverage] : candidates_) {
+    if (!coverage.has_weight || coverage.reachable_count != best.coverage.reachable_count ||
+        coverage.served_count != best.coverage.served_count ||
+        coverage.total_count >= best.coverage.total_count ||
+        GetDrawWeight(*entry) <= GetDrawWeight(*best.entry)) {
+      continue;
+    }
+    const bool is_propagated = coverage.is_propagated;
+    coverage = best.coverage;
+    coverage.is_propagated = is_propagated;
+  }
+}
+
+size_t VersionDraw::GetReachableCount(std::string_view version) const {
+  const auto found = std::ranges::find_if(
+      candidates_, [&](const Candidate& candidate) { return *candidate.name == version; });
+  return found == candidates_.end() ? 0 : found->coverage.reachable_count;
+}
+
+VersionDraw::Outcome VersionDraw::Draw() const {
+  const Coverage best = FindBest().coverage;
   double total_weight = 0;
-  for (const auto& [name, entry, coverage] : candidates)
-    total_weight += coverage == best ? GetDrawWeight(*entry) : 0;
-  double position = DrawNumber(services, request) * total_weight;
-  const std::string* drawn = nullptr;
-  for (const auto& [name, entry, coverage] : candidates) {
+  size_t suitable_count = 0;
+  for (const auto& [name, entry, coverage] : candidates_) {
+    if (coverage == best) total_weight += GetDrawWeight(*entry);
+    if (coverage.has_weight == best.has_weight && coverage.reachable_count >= best.reachable_count)
+      ++suitable_count;
+  }
+  double position = DrawNumber(services_, request_) * total_weight;
+  Outcome outcome{.has_alternative = suitable_count > 1};
+  for (const auto& [name, entry, coverage] : candidates_) {
     if (coverage != best || position < 0) continue;
-    drawn = name;
+    outcome.version = *name;
     position -= GetDrawWeight(*entry);
   }
-  return *drawn;
+  return outcome;
 }
 
 }  // namespace coflow

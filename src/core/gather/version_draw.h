@@ -1,7 +1,7 @@
 // Draws a version by weight among those that cover a gather's shards best; see docs/shards.md.
 #pragma once
 
-#include "core/directory/shard_index.h"
+#include "core/directory/directory.h"
 #include "core/gather/replica_selector.h"
 
 namespace coflow {
@@ -21,7 +21,51 @@ class VersionReplicas {
   const VersionEntry* any_ = nullptr;
 };
 
-std::string DrawVersion(NodeServices& services, ReplicaSelector& selector,
-                        const ServiceEntry& service, const GatherRequest& request);
+// The versions of one service, as one gather by id sees them.
+class VersionDraw {
+ public:
+  struct Outcome {
+    std::string version;
+    bool has_alternative = false;  // Another version with a weight serves the gather as well.
+  };
+
+  VersionDraw(NodeServices& services, const Directory& directory, ReplicaSelector& selector,
+              const ServiceEntry& service, const GatherRequest& request);
+
+  [[nodiscard]] Outcome Draw() const;
+  // The distinct shards of the gather that `version` has on hosts that respond.
+  [[nodiscard]] size_t GetReachableCount(std::string_view version) const;
+
+ private:
+  // Only the versions with the highest coverage take part in the draw.
+  struct Coverage {
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
+    auto operator<=>(const Coverage&) const = default;
+
+    bool has_weight = false;
+    // `reachable_count`, and as many of the version's other shards as the siblings probably need.
+    size_t tree_count = 0;
+    size_t reachable_count = 0;  // Of the gather's distinct shards, as is the next.
+    size_t served_count = 0;
+    // These two are only for a nested gather.
+    size_t total_count = 0;
+    bool is_propagated = false;
+  };
+  struct Candidate {
+    const std::string* name = nullptr;
+    const VersionEntry* entry = nullptr;
+    Coverage coverage;
+  };
+
+  [[nodiscard]] const Candidate& FindBest() const {
+    return *std::ranges::max_element(candidates_, {}, &Candidate::coverage);
+  }
+  void AddSiblingCoverage(size_t sibling_shard_count);
+  void AdmitHeavierVersions();
+
+  NodeServices& services_;
+  const GatherRequest& request_;
+  std::vector<Candidate> candidates_;
+};
 
 }  // namespace coflow

@@ -131,7 +131,7 @@ bool WorkerPool::HasSpareWorker() const {
 
 std::string WorkerPool::GetCallVersion(const Call& call) const {
   if (version_ != kAnyVersion) return version_;
-  if (call.tree_version) return call.tree_version->GetVersion();
+  if (call.tree) return call.tree->uses.GetVersion();
   return call.version == kAnyVersion ? "" : call.version;
 }
 
