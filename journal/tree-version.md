@@ -34,7 +34,20 @@ The fractional part of the rank times the golden ratio avoids both. A share belo
 ## Coverage
 
 A nested gather knows only its own shards. While `v2` comes up, it would choose `v2` as soon as that covers its part, and its siblings would fail. So it chooses among the versions with the most shards, and prefers one that has had them for 1 s, by when its siblings know them too.
-The price is that a version with more shards than the old one takes all nested gathers, whatever its weight, once it covers theirs. Giving the aggregators versions avoids that.
+Its own shards count first, and the others up to what its siblings probably need, which is its own count for each of them (K1769).
+
+That alone gave every query to a canary with one more shard (U34), and a sibling could not know that another's only replica was dead (U35). No aggregator has the evidence, since only the root hears from all of them.
+
+| Option | Why not |
+|---|---|
+| Estimate the tree's demand from the fan-out, and draw by weight if it fits | With uneven partitions, a sibling loses a shard that the other version has |
+| The root remembers which versions covered all siblings | Each root loses a query whenever the demand or a host changes |
+| Each aggregator pings the hosts of the other partitions | The traffic to a host grows with the fleet |
+| **A reply says that its draw is provisional, and the lead holds it until its siblings agree** | Chosen, and the only one built |
+
+A reply that had no choice overrides the provisional ones, and the gather starts again, once. A handler whose second gather needs the other version runs again likewise.
+The costs, only while a service has several versions with a weight: replies of aggregators reach the caller together, at the latest after half of the timeout or 1 s, and a sibling that is later still must follow the others.
+While the drawn version lacks a shard, its share of the queries runs twice. A version with fewer shards takes part only if it has the higher weight, so that a half-deployed canary costs nothing.
 
 ## Services without versions
 
@@ -73,14 +86,34 @@ A node that does not find the parent forbids the choice, but the parent's node d
 | The answer carries the bindings that the other node has reported | It is more exact, but a daemon of 0.6.0 reports none, and each report would have to reach the parent before the results do |
 | **The answer carries the parent's version with `ForbidChoice`** | Chosen, and the only one built. It binds services that the gather has not called, which can fail a call, but cannot mix |
 
+## The registrations that answer decide
+
+0.7.0 inferred from the directory what a gather would use, in five places. The directory lacks registrations without ids, and can be empty or stale, so three patches each left further cases.
+Now `ChooseVersion` only decides whom to ask, and `GatherVersion::AddReply` binds what has answered. A gather that has a replica of a definite version still binds it at its start, so that the other gathers of its call follow.
+
+For a gather by host, the serving node decides whether the service has versions, and says so in one trailing byte. Publishing registrations without ids was the alternative, but the index of 0.7.0 cannot hold them, and the directory can still be loading.
+
+A tree that uses `""` of a service that has versions must do so for the others (K1762). Binding them all at once would fail every query when unversioned aggregators get their first version above shards that have only versions.
+So the gathers below prefer `""`, and only those beside a nested gather are bound to it.
+
+## Later phases
+
+A phase passes only a name, and `v1` can mean "with `search` at `v1`" (K1764) or "with `search` unversioned" (U10).
+
+| Option | Why not |
+|---|---|
+| The reported name lists the unversioned services | Programs that compare the name break in the steady state. A plain name would still not tell K1764 from a service without versions |
+| The node remembers its reports, and fails an ambiguous phase | All later phases fail for the retention time after a service gains a version, and a restart of the daemon forgets everything |
+| **The client remembers its reports, and gives an alias to a tree that contradicts them** | Chosen, and the only one built. It needs no frame |
+
+The costs: for 15 s after a service gains or loses its tree's version, queries report an alias. A caller that always names its version loses the queries that run when a service gains it, and all of them for 15 s when a service loses it.
+
+## Members of 0.6.0
+
+Nothing in a reply of 0.6.0 tells a leaf from an aggregator, and its requests do not name their root. So each counts as an unversioned use of all services (K1641), which keeps a leaf of 0.6.0 out of a versioned tree.
+A registration does not show its library's release, but a nested gather does. So the node that runs one without its parent refuses it if the directory or the answering host has versions (U7).
+
 ## What remains
 
-A later phase passes only the name of the version, so it can use the first version of a service that had none in the earlier phase.
-
-An aggregator of 0.6.0 reports nothing. A lead infers its nested gathers only when another reply of the same gather adds a binding, and the lead already knows that host's release. So its unversioned replies can mix with a version ([K1641](bugs/bug-1641-old-aggregator-mixes-versions.md)) if:
-
-- no other reply of that gather reports a binding, and another branch of the tree uses the version;
-- the tree has bound the service to its version before;
-- the lead has had no datagram from that host when the sibling's reply arrives.
-
-A library of 0.6.0 does not report a nested gather on another node either. The upgrade steps therefore introduce versions last.
+- A later phase is not checked if it uses another client, starts over 15 s later, or concerns a service that a tree of more than 16 has not listed.
+- A library of 0.6.0 that nests across nodes can still mix, if the other node runs 0.6.0 or neither its directory nor the answering host knows of the first version yet.
