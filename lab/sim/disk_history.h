@@ -84,6 +84,9 @@ class DiskHistory final : private DiskObserver {
   void HandleHandover(HostId holder, const CopyId& id) override {
     handed_over_copies_[holder].push_back(id);
   }
+  void HandleConfirmation(HostId holder, const CopyId& id) override {
+    std::erase(handed_over_copies_[holder], id);
+  }
   [[nodiscard]] bool HasDrained(HostId host) const override {
     return cluster_.GetHost(host).HasDrained();
   }

@@ -503,8 +503,7 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->may_be_segmented = header.may_be_segmented;
   datagram->size = static_cast<uint32_t>(size);
   if (options_.drops_gather_proposals) RemoveGatherProposals(*datagram);
-  if (disk_observer_ != nullptr && disk_observer_->HasDrained(header.peer))
-    ReportHandovers(*datagram);
+  if (disk_observer_ != nullptr) ReportHandovers(*datagram);
   if (options_.on_stamp) {
     stamp_decoder_.DecodeSent(queue_.GetTime(), header.peer, header.queue,
                               datagram->GetPlaintext());
@@ -519,9 +518,16 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
 void SimulatedHost::ReportHandovers(const SimulatedDatagram& datagram) {
   DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
     if constexpr (std::is_same_v<Message, CopyHandoverFrame>) {
-      if (!frame.is_ack || !frame.has_evidence) return;
+      if (!frame.is_ack || !frame.has_evidence ||
+          !(frame.is_surplus_query || disk_observer_->HasDrained(datagram.destination_id))) {
+        return;
+      }
       disk_observer_->HandleHandover(
           datagram.destination, {frame.key, id_, frame.attempt.flow_id, frame.attempt.checksum});
+    } else if constexpr (std::is_same_v<Message, CopyResultFrame>) {
+      if (frame.result != CopyResult::kStored || !frame.receiver) return;
+      disk_observer_->HandleConfirmation(
+          id_, {frame.key, *frame.receiver, frame.attempt.flow_id, frame.attempt.checksum});
     }
   });
 }

@@ -34,8 +34,10 @@ class DiskObserver {
   virtual void HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                                      bool is_undeclared_rollback) = 0;
   virtual void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) = 0;
-  // The receiver has let the draining `holder` erase its copy.
+  // The receiver has let `holder` erase its copy, because it drains or the copy is surplus.
   virtual void HandleHandover(HostId holder, const CopyId& id) = 0;
+  // `holder` has confirmed the copy, which undoes HandleHandover.
+  virtual void HandleConfirmation(HostId holder, const CopyId& id) = 0;
   [[nodiscard]] virtual bool HasDrained(HostId host) const = 0;
 
  protected:
