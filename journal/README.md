@@ -107,6 +107,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [A lease for reads](read-lease.md)
 - [Two synced copies](second-copies.md)
 - [A guaranteed share for repairs](repair-share.md)
+- [Returning to exactly two copies](repair-convergence.md)
 - [Handing over copies, and knowing that a flow is lost](handover-and-search.md)
 - [Who decides, and what a restart may say](lead-and-durability.md)
 - [Rival attempts of one flow](rival-attempts.md)

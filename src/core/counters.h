@@ -91,7 +91,7 @@ namespace coflow {
   X(needs_init, "1 while this host waits for silent hosts or for coflow init")         \
   X(needs_recovery, "1 while this host waits for a quorum or for coflow recover")      \
   X(conflicting_histories, "1 if this host has stopped because it has two histories")  \
-  X(lagging_witnesses, "Witnesses of this or an absent host that are not up to date")  \
+  X(lagging_witnesses, "Voters of this or an absent host that are not up to date")     \
   X(commit_latency_ns, "Smoothed latency of a write to a majority of the witnesses")   \
   X(stored_bytes, "Bytes announced or received, and not released")                     \
   X(copy_memory_bytes, "Memory held by the sources of unfinished Sends")               \

@@ -28,6 +28,15 @@ TEST(RackCheckTest, OnlyRepairedAndPlacedDataSurvives) {
   EXPECT_THAT(JoinRackFindings(hosts, {{0, {}}}), HasSubstr("warning: b, c: no report"));
 }
 
+TEST(RackCheckTest, NamesTheOnlyHostOfOneOfThreeRacks) {
+  std::vector<LabelledHost> hosts{
+      {0, "a", "r0"}, {1, "b", "r0"}, {2, "c", "r1"}, {3, "d", "r1"}, {4, "e", "r2"}};
+  const HostReports reports{{0, {}}, {1, {}}, {2, {}}, {3, {}}, {4, {}}};
+  EXPECT_THAT(JoinRackFindings(hosts, reports), HasSubstr("warning: e: the only host"));
+  hosts[3].rack = "r3";
+  EXPECT_THAT(JoinRackFindings(hosts, reports), HasSubstr("ok: the stored data"));
+}
+
 TEST(RackCheckTest, NamesMissingLabelsAndTooFewRacks) {
   const HostReports reports{{0, {}}, {1, {}}};
   EXPECT_THAT(JoinRackFindings({{0, "a"}, {1, "b"}}, {}), HasSubstr("ok: no host has a rack"));
