@@ -11,4 +11,4 @@ Severity: other
 
 **Fix.** A frame that retires a segment also drops an unused group at the last sequence.
 
-**Tests.** `DirectoryIdTest.SurvivesTheCompactionOfEveryRecord`.
+**Tests.** `DirectoryIdTest.LastSequenceSurvivesTheCompactionOfItsEntry`.

@@ -21,7 +21,7 @@ TEST_F(CommitLatencyTest, ReleasesDuringAPartitionDoNotShortenALaterCoflow) {
   const uint64_t latency_ns = GetHost(0).GetMetrics().commit_latency_ns;
   cluster->GetFabric().Partition({0});
   for (const Coflow& coflow : coflows) {
-    GetHost(0).Submit(ReleaseRequest{coflow.spec});
+    GetHost(0).Submit(ReleaseRequest{.spec = coflow.spec, .force_sync = true});
     cluster->RunFor(1ms);
   }
   cluster->RunFor(5s);

@@ -76,15 +76,25 @@ TEST_F(DirectoryIdTest, SurvivesACrashAtAnyPointOfARewrite) {
   }
 }
 
-// A lower sequence would look like a rollback to the holders of this host's flows.
 TEST_F(DirectoryIdTest, SurvivesTheCompactionOfEveryRecord) {
   for (uint64_t key = 1; key <= 30; ++key) Append(key, "record", MakeText(100'000, key));
   ASSERT_TRUE(Sync());
   for (uint64_t key = 1; key <= 30; ++key) store->Drop({key});
   ASSERT_TRUE(executor.RunUntilIdle());
-  const LogSequence sequence = store->GetDurableSequence();
   EXPECT_EQ(RestartAndGetOrigin(), DirectoryOrigin::kKept);
-  EXPECT_EQ(store->GetAppendedSequence(), sequence);
+}
+
+// A lower sequence would look like a rollback to the holders of this host's flows.
+TEST_F(DirectoryIdTest, LastSequenceSurvivesTheCompactionOfItsEntry) {
+  for (uint64_t count = 1; count <= 8; ++count) {
+    for (uint64_t key = 1; key <= count; ++key) Append(key, "record", MakeText(100'000, key));
+    for (uint64_t key = 1; key <= count; ++key) store->Drop({key});
+    ASSERT_TRUE(Sync());
+    ASSERT_TRUE(executor.RunUntilIdle());
+    const LogSequence sequence = store->GetDurableSequence();
+    ASSERT_EQ(Restart(), "");
+    EXPECT_EQ(store->GetAppendedSequence(), sequence) << count;
+  }
 }
 
 TEST_F(DirectoryIdTest, RestoredFilesGetANewIdAndKeepTheirRecords) {
