@@ -15,6 +15,7 @@ enum class AdminCommand : uint8_t {
   // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes",
   // "client_count", "wakeups"}, "iteration_seconds" and "iteration_cpu_seconds":
   // {"upper_bounds", "counts"}}.
+  // With a data directory, "receivers_in_orphan_review" is Node::ListReceiversInOrphanReview.
   // It also has "services": [{"name", "owner_uid", ...}], of which only root and the daemon's user
   // see those of other users; with a data directory, "directory_id" and "detects_restores"; and
   // "history": {"state", "message", "missing_hosts"} (see HistoryStatus). "fencing_error" and
