@@ -52,7 +52,7 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 
 These come from reading the code, and have no test yet.
 
-- After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 700 simulated schedules.
+- After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 1,300 simulated schedules (U41).
 - `prune` once did not free the holding of a removed lead. It did in 240 simulated combinations; see [erasure-evidence.md](erasure-evidence.md).
 
 ## The independent check

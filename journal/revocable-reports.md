@@ -36,3 +36,13 @@ had no election for three times `outcome_timeout` answers that the outcome is un
 The error names the receiver, whether it responds, and what this host knows of its own history.
 
 A `Send` whose receiver has no result 10 s after the success now fails with `outcome_unknown`, and succeeds when it is repeated.
+
+## Other leads on statuses and reads
+
+| Lead | Result |
+|---|---|
+| A lost notice of `undrain` leaves the rack rule waived | Fixed: a heartbeat requests the state of a draining witness. `RevokedReportTest.LostNoticeOfAnUndoneDrainDoesNotWaiveTheRackRule` |
+| A lead with full witnesses announces an uncommitted `admitted` with its miss, and a later incarnation says `demoted` | No job can see both. That miss is announced only after the deadline, and the client drops a demotion that does not certainly precede it (`client/session.cc`) |
+| After a restart, a missed coflow gives `outcome_unknown` for flows on the receiver's disk | Nothing shows that they were not released, and no `Send` has succeeded. The manual now says so |
+| After a partition, a bulk coflow missed 0.7 s before its deadline | By design: a lead whose receivers are not all synced gives up one commit latency early, at most an eighth of the timeout |
+| A `Send` to a receiver without a quorum had not ended after 235 s | Reproduced, and fixed by the limit above. `OverdueSendTest.SendToAReceiverWithoutAQuorumEndsAndSucceedsLater` |

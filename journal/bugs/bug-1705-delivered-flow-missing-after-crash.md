@@ -14,7 +14,11 @@ entry of a manifest without its bytes was listed as missing too.
 is younger than the coflow would have been simpler, but a receiver that was down could then name no flow, and a crash would still lose the delivered
 ones.
 
+With `finish_late`, `allow_unknown_status` also delivers flows of an open manifest, which has no fact. So there, only an incarnation that is older than the coflow
+trusts the absence of a record. If such a flow is then lost, the lead returns and lists it again, and it is not sent again before the final miss, `Read` still names it as missing.
+
 **Cost.** The first `Read` of a missed coflow waits for one commit.
 
 **Tests.** `MissingFlowTest.DeliveredFlowIsReadableAfterACrash`, `MissingFlowTest.DeliveredFlowIsNotMissingOnAnEmptyDisk`,
+`MissingFlowTest.FlowThatWasReadWithoutAStatusIsNotMissing`,
 `history/crash_reports_delivered_flow_as_missing`.

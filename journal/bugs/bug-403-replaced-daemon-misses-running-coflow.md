@@ -15,9 +15,9 @@ holding expires. `ReceiptSender` then sends Receipts with `is_released`, which w
 
 **Fix.** A Receipt frees no copy of a coflow that another daemon can have completed: a bulk one without a success,
 or a success without a sealed manifest. The holder's heartbeat frees it, after `ConfirmCurrent`. A lead announces an uncommitted
-miss only after its commit has had a quarter of `outcome_timeout`, and never once it is fenced. A replaced daemon that
-cannot reach its witnesses can still tell its own jobs of that miss.
+miss only once its voters have confirmed that no other daemon has replaced it; see [A lease for reads](../read-lease.md).
 
 **Cost.** Idle second copies of a missed bulk coflow are freed one heartbeat later.
 
-**Tests.** `QuorumTest.ReplacedDaemonDoesNotMissACoflowThatItsReplacementCompleted`, `operations/replaced_host_misses_running_coflow`.
+**Tests.** `QuorumTest.ReplacedDaemonDoesNotMissACoflowThatItsReplacementCompleted`, 
+`IsolatedDaemonTest.ReportsNoMissOfACoflowThatItsReplacementHasCompleted`, `operations/replaced_host_misses_running_coflow`.

@@ -95,6 +95,20 @@ TEST_F(MissingFlowTest, DeliveredFlowIsNotMissingOnAnEmptyDisk) {
   }
 }
 
+// A late coflow delivers flows from an open manifest, which has no fact.
+TEST_F(MissingFlowTest, FlowThatWasReadWithoutAStatusIsNotMissing) {
+  coflow = Launch(0, {.timeout = 2s, .finish_late = true, .flows = {{1, 1, 2}, {2, 1, 7}}}, 100);
+  GetHost(7).LosePower();
+  cluster->RunFor(1s);
+  GetHost(0).Pause();
+  ASSERT_THAT(ReadVerified(coflow, 1, 100, /*allow_unknown_status=*/true), ElementsAre(1));
+  GetHost(1).Kill();
+  GetHost(0).Resume();
+  ASSERT_EQ(GetError(GetHost(0).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  ASSERT_TRUE(GetHost(1).Start());
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(MissingFlowTest, RebootDoesNotShortenTheRecordOfARelease) {
   coflow = Create(0, {.timeout = 1h, .flows = coflow.flows});
   Open(coflow);

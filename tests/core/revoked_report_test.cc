@@ -93,18 +93,20 @@ TEST_F(RevokedReportTest, QueryDirectlyAfterAHealGetsTwoRacks) {
 }
 
 TEST_F(RevokedReportTest, LostNoticeOfAnUndoneDrainDoesNotWaiveTheRackRule) {
-  Start({.host_count = 3, .labels = {{"rack0"}, {"rack0"}, {"rack1"}}});
-  ExpectOnTime(Launch(kReceiver, {.timeout = 10s, .flows = {{0, kReceiver, kLead}}}, 100));
-  GetHost(kLead).SetDraining(true);
-  cluster->RunFor(100ms);
-  cluster->GetFabric().Partition({kLead});
-  GetHost(kLead).SetDraining(false);
-  cluster->RunFor(100ms);
-  cluster->GetFabric().HealPartitions();
-  cluster->RunFor(20s);
-  const uint64_t copy_count = GetHost(kLead).GetMetrics().held_copies;
-  ExpectOnTime(Launch(kReceiver, {.timeout = 10s, .flows = {{0, kReceiver, kSender}}}, 100));
-  EXPECT_EQ(GetHost(kLead).GetMetrics().held_copies, copy_count + 1);
+  for (Duration drain_duration = 50us; drain_duration < 1s; drain_duration *= 2) {
+    SCOPED_TRACE(drain_duration / 1us);
+    Start({.host_count = 3, .labels = {{"rack0"}, {"rack0"}, {"rack1"}}});
+    ExpectOnTime(Launch(kReceiver, {.timeout = 10s, .flows = {{0, kReceiver, kLead}}}, 100));
+    cluster->RunFor(5s);
+    GetHost(kLead).SetDraining(true);
+    cluster->RunFor(drain_duration);
+    DropFrames<WitnessNoticeFrame>(INT_MAX);
+    GetHost(kLead).SetDraining(false);
+    cluster->RunFor(20s);
+    const uint64_t copy_count = GetHost(kLead).GetMetrics().held_copies;
+    ExpectOnTime(Launch(kReceiver, {.timeout = 10s, .flows = {{0, kReceiver, kSender}}}, 100));
+    EXPECT_EQ(GetHost(kLead).GetMetrics().held_copies, copy_count + 1);
+  }
 }
 
 TEST_F(RevokedReportTest, SealedReceiverDelaysTheSuccessUntilTheCopyIsRebuilt) {
@@ -159,6 +161,24 @@ TEST_F(RevokedReportTest, RepeatedLocalSendOfALostFlowFails) {
   for (const HostId host : {kReceiver, kLead}) Restart(host, /*wipe_disk=*/true);
   ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReadRequest{coflow.spec})), ErrorCode::kDataLoss);
   EXPECT_EQ(GetError(SendFlow(0)), ErrorCode::kDataLoss);
+}
+
+// The lead's witnesses have its sealed manifest, and its committed facts have no success.
+TEST_F(RevokedReportTest, FlowOfACoflowThatNeverSucceededIsNotUnrepaired) {
+  coflow = Create(kReceiver, {.timeout = 900ms, .flows = {{0, kReceiver, 6}, {1, 5, 7}}});
+  Open(coflow);
+  SendFlow(0);
+  cluster->RunFor(500ms);
+  ExpectOnTime(Launch(kReceiver, {.timeout = 100ms, .flows = {{0, 5, 7}}}, 100));  // A commit.
+  GetHost(6).Kill();
+  Restart(kReceiver, /*wipe_disk=*/true);
+  cluster->RunFor(40s);
+  ASSERT_EQ(GetHost(kReceiver).GetMetrics().inbound_coflows, 1U);
+  EXPECT_EQ(GetHost(kReceiver).GetMetrics().unrepaired_flows, 0U);
+  ASSERT_TRUE(GetHost(6).Start());
+  cluster->RunFor(5s);
+  EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowSize, /*allow_unknown_status=*/true),
+              ElementsAre(0));
 }
 
 TEST_F(RevokedReportTest, RemovedReceiverIsMovedBeforeTheSuccess) {

@@ -132,8 +132,14 @@ size_t CopySearch::CountSoughtFlows() const {
   size_t count = 0;
   if (requests_.empty()) return count;
   for (const auto& [key, reported_count] : reported_loss_counts_) {
-    if (const Holding* holding = inventory_.FindHolding(key))
-      count += holding->manifest->CountFlows(FlowState::kLost);
+    const Holding* holding = inventory_.FindHolding(key);
+    if (holding == nullptr) continue;
+    // A lead commits a success before any Send succeeds, and keeps it until its receivers have it.
+    // Only this host's own facts are known to be complete.
+    const bool is_unacknowledged = holding->spec.lead == services_.options.host &&
+                                   holding->outcome.is_unknown && holding->outcome.is_lead_lost &&
+                                   !inventory_.GetRecoveryMarker().IsSet();
+    if (!is_unacknowledged) count += holding->manifest->CountFlows(FlowState::kLost);
   }
   return count;
 }

@@ -54,7 +54,8 @@ void RecoveryMarker::RecordLaterCoflow(const CoflowSpec& spec) {
 }
 
 bool RecoveryMarker::MayHaveLostRecord(const CoflowSpec& spec, Time deadline) const {
-  if (!spec.recomputable) return MayHaveLostFacts(spec, deadline);
+  if (MayHaveLostFacts(spec, deadline)) return true;
+  if (!spec.recomputable && !spec.finish_late) return false;
   return !IsCurrentLead(services_, spec) && GetEarliestStartTime(spec, deadline) < node_start_time_;
 }
 

@@ -21,8 +21,8 @@ class RecoveryMarker {
   // For a coflow of which MayHaveLostFacts is false. The estimate of its start gets worse with its
   // age, so this keeps the result.
   void RecordLaterCoflow(const CoflowSpec& spec);
-  // The same as MayHaveLostFacts, or it is recomputable, and so has no facts, and may be older than
-  // this incarnation.
+  // The same as MayHaveLostFacts, or it may be older than this incarnation, and can deliver flows
+  // without a fact: it is recomputable, or has finish_late and so can be read while it is open.
   [[nodiscard]] bool MayHaveLostRecord(const CoflowSpec& spec, Time deadline) const;
 
  private:
