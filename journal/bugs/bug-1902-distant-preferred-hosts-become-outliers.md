@@ -12,7 +12,7 @@ zone 1 in `preferred_hosts`. Only 0% to 49% of their replies come from those hos
 came from the other two, 40 ms later. No gather failed. Zones that are 3 to 10 ms apart did not show it.
 
 **Cause** By the code; no patched build confirmed it. A lead learns a zone's distance only from the reply to a shard's first request, while that host is still the shard's replica (`ShardTable::RecordRoundTrip`).
-Without a sample it expects a local delay, so a local replica takes the call over before that reply arrives. Pongs are samples only if `HasSamples()` already holds (`src/core/gather/host_prober.cc:19`).
+Without a sample it expects a local delay, so a local replica takes the call over before that reply arrives. Pongs are samples only if `HasSamples()` already holds (`src/core/gather/host_prober.cc:18`).
 So the lead never gets its first sample, and keeps accusing the distant hosts. The accusations of leads in three racks become shared, and then apply to the leads of the hosts' own zone.
 
 **Fix** Take a zone's first sample from a Pong or a handshake, and accuse no host of another zone whose distance is unknown.
