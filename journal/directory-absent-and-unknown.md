@@ -13,7 +13,7 @@ Only evidence makes it *loaded*, and every error that rests on a missing record 
 | After 1 s, every source that responds is loading too, and none has `awaits_silent_hosts` | All have started together |
 | A seed without other seeds has not been contacted for 3 s | Hosts contact a lost seed every second |
 
-A suspected host's last record stays in a second index, so its shards are `unavailable`.
+A suspected host's last record stays in a second index, so its shards are `unavailable`. A load copies these records too.
 
 **Rejected.**
 - Waiting for a loaded source without any other end: hosts that start together would wait for each other.
@@ -29,4 +29,5 @@ A host that sees a restart of a joiner without a record now fetches that record.
 - A gather for an unserved shard waits up to 1 s after a simultaneous start, and up to 3 s on a new cluster of joiners, as do `ListHosts` and `coflow hosts` there.
 - The shards of a killed host are `unavailable` until it returns, is removed from the cluster file, or is displaced by 128 later joiners.
 
-**Limit.** A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began, or if it has loaded since then. No host on its side has seen that registration in a live record.
+**Limit.** A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began. No host on its side has seen that registration.
+The same holds for all shards of a lost host if the lead has since loaded from a host of 0.7.0.

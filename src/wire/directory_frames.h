@@ -40,7 +40,8 @@ struct RecordVersion {
   }
 };
 
-// One part of an encoded HostRecord. Only a live record has bytes.
+// One part of an encoded HostRecord. A live record has bytes, and a suspected one may have them
+// if the query `accepts_lost_records`.
 struct RecordFrame {
   HostId host = kUnknownHost;
   RecordVersion version;
@@ -54,7 +55,8 @@ struct RecordFrame {
     codec(host, version, request_id, size, part_index, part);
     const size_t offset = part_index * kRecordPartBytes;
     codec.Require(host != kUnknownHost && size <= kMaxRecordBytes &&
-                  (size > 0) == (version.state == RecordState::kLive) &&
+                  ((size > 0) == (version.state == RecordState::kLive) ||
+                   (version.state == RecordState::kSuspected && request_id != 0)) &&
                   (offset < size || part_index == 0) &&
                   part.size() == std::min(size - offset, kRecordPartBytes));
   }
@@ -87,10 +89,12 @@ struct RecordQueryFrame {
   BucketSet buckets = 0;
   HostId first_host = 0;
   uint32_t page_bytes = 0;  // The page ends with the record that reaches this size.
+  bool accepts_lost_records = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(request_id, Fixed64{buckets}, first_host, page_bytes);
+    SerializeTrailingFields(codec, accepts_lost_records);
     codec.Require(request_id != 0);
   }
 };

@@ -150,6 +150,28 @@ TEST_F(AbsenceTest, ShardOfALostHostIsUnavailableUntilThatHostGivesItUp) {
   ExpectShardError(GetMachine(0), 2, ErrorCode::kNotFound);
 }
 
+TEST_F(AbsenceTest, HostThatStartsDuringAPartitionLearnsTheShardsOfTheLostHosts) {
+  Start({.listed_count = 4}, 1);
+  ServeOwnShards();
+  Serve(3, MakeShardIds(1000, 3));
+  network->RunFor(1s);
+  network->is_blocked = [](size_t from, size_t to) {
+    return (from == 3 || from == 4) != (to == 3 || to == 4);
+  };
+  network->RunFor(20s);
+  GetMachine(0).Stop();
+  GetMachine(0).StartListed();
+  network->AddMachine().Join(&GetMachine(0));
+  for (const size_t lead : {0, 5}) {
+    ExpectShardError(GetMachine(lead), 3, ErrorCode::kUnavailable);
+    ExpectShardError(GetMachine(lead), 4, ErrorCode::kUnavailable);
+    ExpectShardError(GetMachine(lead), kUnservedShard, ErrorCode::kNotFound);
+  }
+  network->is_blocked = nullptr;
+  ASSERT_TRUE(WaitUntilConverged(3s)) << DescribeViews();
+  ExpectCompleteGather(GetMachine(5), {3, 4});
+}
+
 // K1781.
 TEST_F(AbsenceTest, KilledJoinersDoNotDelayAMerge) {
   Start({.listed_count = 3});

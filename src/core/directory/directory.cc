@@ -135,6 +135,7 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
   if (is_own || table_.IsNewer(frame.host, frame.version)) {
     std::optional<std::vector<std::byte>> bytes = transport_.AssembleRecord(frame);
     if (!bytes) return;
+    if (frame.version.state != RecordState::kLive) bytes->clear();
     if (is_own) return own_record_.HandleRival(frame.version, *bytes);
     if (!table_.MergeRecord(frame.host, frame.version, std::move(*bytes))) {
       ++services_.metrics.malformed_datagrams;
@@ -144,6 +145,11 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
     return;
   }
   const StoredRecord* stored = store_.Find(frame.host);
+  if (stored == nullptr && frame.size > 0) {
+    if (auto bytes = transport_.AssembleRecord(frame))
+      table_.AddLostRecord(frame.host, frame.version, std::move(*bytes));
+    return;
+  }
   if (stored == nullptr || !is_pushed) return;
   if (stored->version == frame.version) {
     // The load has brought it first, and has not passed it on.
@@ -158,7 +164,7 @@ void Directory::CorrectPeer(HostId peer, const RecordVersion& version) {
   const StoredRecord* stored = store_.Find(peer);
   if (stored == nullptr || stored->version <= version) return;
   RecordTransport::SentSize sent;
-  transport_.PostRecord(peer, peer, *stored, 0, sent);
+  transport_.PostRecord(peer, peer, *stored, sent);
 }
 
 // While changes are frequent, some are always on their way. Those that were missed also differ in

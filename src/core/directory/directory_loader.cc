@@ -146,7 +146,7 @@ bool DirectoryLoader::IsPullAdvancing() const {
 
 void DirectoryLoader::StartPull(HostId host) {
   pull_source_ = host;
-  puller_.StartPull(host, ~BucketSet{0});
+  puller_.StartPull(host, ~BucketSet{0}, /*accepts_lost_records=*/true);
 }
 
 void DirectoryLoader::HandlePage(HostId peer, const RecordPageFrame& frame) {

@@ -68,6 +68,22 @@ void HostTable::HandleShutdown(HostId host) {
   pusher_.QueueRecord(host, services_.options.host);
 }
 
+// Its age is unknown. It counts as expired, or each load would renew it.
+void HostTable::AddLostRecord(HostId host, const RecordVersion& version,
+                              std::vector<std::byte> bytes) {
+  const Membership& membership = *services_.options.membership;
+  const std::optional<HostRecord> record = DecodeHostRecord(bytes);
+  if (!record || !services_.MayBePeer(host) || (record->is_joiner && membership.IsReserved(host)))
+    return;
+  StoredRecord& stored = store_.SetVersion(services_.now, host, version);
+  stored.bytes = std::move(bytes);
+  SetRecordLost(host, stored, true);
+  if (!membership.Contains(host) && peers_.GetBootId(host) == 0 && !seeds_.contains(host))
+    services_.environment.SetPeerAddress(host, record->address);
+  AddLostHost(host);
+  ExpireTombstone(host, stored);
+}
+
 void HostTable::RefuseJoiner(HostId host, RecordVersion version) {
   version.state = RecordState::kRefused;
   MergeRecord(host, version, {});

@@ -29,6 +29,8 @@ class HostTable {
   // Requires IsNewer. Returns false, and changes nothing, if the bytes of a live record are
   // malformed.
   bool MergeRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
+  // Keeps the suspected record of a host that has none here, but does not list it.
+  void AddLostRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
   // Puts a host of the cluster file on the rings for a short time, although it has no live record.
   void AddExpectedHost(HostId host);
   // A seed counts as lost even after its departure, since it cannot find the others by itself.

@@ -12,10 +12,10 @@ constexpr int kMaxPageRetryCount = 16;
 
 }  // namespace
 
-void RecordPuller::StartPull(HostId source, BucketSet buckets) {
+void RecordPuller::StartPull(HostId source, BucketSet buckets, bool accepts_lost_records) {
   ++services_.metrics.directory_pulls;
   source_ = source;
-  query_ = {query_.request_id, buckets, 0, kMaxPageBytes};
+  query_ = {query_.request_id, buckets, 0, kMaxPageBytes, accepts_lost_records};
   retry_count_ = timeout_count_ = 0;
   SendQuery();
 }
@@ -60,12 +60,14 @@ void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame, bool 
                                bool awaits_silent_hosts) {
   const size_t page_bytes = std::clamp(frame.page_bytes, kMinPageBytes, kMaxPageBytes);
   // A smaller page follows a loss, whose cause may be the MTU of the path.
-  const bool may_fill_datagrams = page_bytes == kMaxPageBytes;
+  const RecordOptions options{.request_id = frame.request_id,
+                              .may_fill_datagrams = page_bytes == kMaxPageBytes,
+                              .includes_lost_bytes = frame.accepts_lost_records};
   RecordTransport::SentSize sent;
   const std::optional<HostId> next_host = store_.VisitRecords(
       frame.buckets, frame.first_host, [&](HostId host, const StoredRecord& record) {
         if (sent.byte_count >= page_bytes) return false;
-        transport_.PostRecord(peer, host, record, frame.request_id, sent, may_fill_datagrams);
+        transport_.PostRecord(peer, host, record, sent, options);
         return true;
       });
   transport_.PostFrame(

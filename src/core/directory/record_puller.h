@@ -26,7 +26,7 @@ class RecordPuller {
         on_end_(std::move(on_end)) {}
 
   // Replaces a running pull.
-  void StartPull(HostId source, BucketSet buckets);
+  void StartPull(HostId source, BucketSet buckets, bool accepts_lost_records = false);
   // Asks for an empty page, which shows the state of the directory of `peer`.
   void SendProbe(HostId peer) { transport_.PostFrame(peer, RecordQueryFrame{kProbeId}); }
   [[nodiscard]] bool IsPulling() const { return timer_.IsSet(); }

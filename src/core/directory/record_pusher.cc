@@ -84,7 +84,7 @@ void RecordPusher::RemoveExpiredSuccessors() {
 void RecordPusher::PostRecord(HostId host) {
   RecordTransport::SentSize sent;
   for (const Successor& successor : successors_)
-    transport_.PostRecord(successor.host, host, *store_.Find(host), 0, sent);
+    transport_.PostRecord(successor.host, host, *store_.Find(host), sent);
 }
 
 bool RecordPusher::IsBatching() const {
@@ -108,7 +108,7 @@ void RecordPusher::SendBatch() {
       const StoredRecord* record = store_.Find(change.host);
       if (record != nullptr && record->log_position == position &&
           (peer != change.source || peer == change.host)) {
-        transport_.PostRecord(peer, change.host, *record, 0, sent);
+        transport_.PostRecord(peer, change.host, *record, sent);
       }
     }
     min_position = std::min(min_position, position);

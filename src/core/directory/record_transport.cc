@@ -17,14 +17,16 @@ static_assert(CountParts(kMaxRecordBytes) < 64);
 }  // namespace
 
 void RecordTransport::PostRecord(HostId peer, HostId host, const StoredRecord& record,
-                                 uint32_t request_id, SentSize& sent, bool may_fill_datagrams) {
-  const Bytes bytes = record.IsLive() ? Bytes(record.bytes) : Bytes();
-  RecordFrame frame{host, record.version, request_id, static_cast<uint32_t>(bytes.size())};
+                                 SentSize& sent, const RecordOptions& options) {
+  const Bytes bytes =
+      record.IsLive() || options.includes_lost_bytes ? Bytes(record.bytes) : Bytes();
+  RecordFrame frame{host, record.version, options.request_id, static_cast<uint32_t>(bytes.size())};
   for (; frame.part_index < CountParts(bytes.size()); ++frame.part_index) {
     const size_t offset = frame.part_index * kRecordPartBytes;
     frame.part = bytes.subspan(offset, std::min(bytes.size() - offset, kRecordPartBytes));
     const size_t frame_size = kRecordFrameOverheadBytes + frame.part.size();
-    if (!may_fill_datagrams && transmitter_.GetDueSize(peer) + frame_size > kMaxSmallDatagramBytes)
+    if (!options.may_fill_datagrams &&
+        transmitter_.GetDueSize(peer) + frame_size > kMaxSmallDatagramBytes)
       transmitter_.FlushPosted();
     PostFrame(peer, frame);
     ++sent.frame_count;

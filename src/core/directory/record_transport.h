@@ -8,6 +8,14 @@
 
 namespace coflow {
 
+// The defaults are those of a push.
+struct RecordOptions {
+  uint32_t request_id = 0;
+  // Otherwise the datagrams fit the smallest MTU, as they must unless their loss is noticed.
+  bool may_fill_datagrams = false;
+  bool includes_lost_bytes = false;  // Those of a suspected record.
+};
+
 class RecordTransport {
  public:
   struct SentSize {
@@ -25,10 +33,9 @@ class RecordTransport {
     ++services_.metrics.directory_frames_sent;
     transmitter_.Post(peer, frame);
   }
-  // Adds what it sends to `sent`. The datagrams fit the smallest MTU unless `may_fill_datagrams`,
-  // which suits only a send whose loss is noticed.
-  void PostRecord(HostId peer, HostId host, const StoredRecord& record, uint32_t request_id,
-                  SentSize& sent, bool may_fill_datagrams = false);
+  // Adds what it sends to `sent`.
+  void PostRecord(HostId peer, HostId host, const StoredRecord& record, SentSize& sent,
+                  const RecordOptions& options = {});
   // Returns the record's bytes once all of its parts have arrived, from any peers.
   std::optional<std::vector<std::byte>> AssembleRecord(const RecordFrame& frame);
 
