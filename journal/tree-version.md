@@ -47,7 +47,7 @@ That alone gave every query to a canary with one more shard (U34), and a sibling
 
 A reply that had no choice overrides the provisional ones, and the gather starts again, once. A handler whose second gather needs the other version runs again likewise.
 The costs, only while a service has several versions with a weight: replies of aggregators reach the caller together, at the latest after half of the timeout or 1 s, and a sibling that is later still must follow the others.
-While the drawn version lacks a shard, its share of the queries runs twice. A version with fewer shards takes part only if it has the higher weight, so that a half-deployed canary costs nothing.
+While the drawn version lacks a shard, its share of the queries runs twice. A version with fewer shards takes part only if it has the higher weight, or is older and fits the estimated demand, so that a half-deployed canary costs nothing.
 
 ## Services without versions
 

@@ -9,6 +9,6 @@ Severity: other
 
 **Cause** Nested gathers chose only among the versions with the most shards.
 
-**Fix** A narrower version with a higher weight takes part, and the lead starts again if a sibling needs the wider one; see [the design and its costs](../tree-version.md#coverage).
+**Fix** A narrower version that is older or has a higher weight takes part, and the lead starts again if a sibling needs the wider one; see [the design and its costs](../tree-version.md#coverage).
 
 **Tests** `VersionTest.ACanaryWithMoreShardsGetsItsShareUnlessTheTreeNeedsThem`, and `tests/reproductions/operations/version_with_more_shards_ignores_weight.py`.

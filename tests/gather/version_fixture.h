@@ -42,14 +42,17 @@ class VersionTest : public ShardIdTest {
     return process;
   }
   // Each runs the steps of `list_steps` in turn, and replies with all of their results.
-  void StartAggregators(const std::string& version = kAnyVersion) {
+  std::vector<Process*> StartAggregators(const std::string& version = kAnyVersion) {
+    std::vector<Process*> processes;
     for (const uint64_t id : {0, 1}) {
       Process& process = Register(id + 1, {.shard_ids = {id}, .version = version}, "aggregate");
       process.handler = [this, &process, id](const ServiceCall& call) {
         RunSteps(process, call, list_steps(id), {});
       };
+      processes.push_back(&process);
     }
     cluster->RunFor(2s);
+    return processes;
   }
   // From now on, `hosts` get no record of the directory.
   void BlockRecords(std::vector<HostId> hosts) {

@@ -229,6 +229,29 @@ TEST_F(VersionTest, ACanaryWithMoreShardsGetsItsShareUnlessTheTreeNeedsThem) {
   EXPECT_EQ(cluster->SumMetrics().running_gathers, 0);
 }
 
+TEST_F(VersionTest, ANewerVersionWithMoreShardsAndTheSameWeightGetsHalfOfTheTrees) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1, 2}, .version = "v2"});
+  StartAggregators();
+  int newer_count = 0;
+  for (int round = 0; round < 100; ++round)
+    newer_count += RunTree().reported_version == "v2" ? 1 : 0;
+  EXPECT_NEAR(newer_count, 50, 20);
+}
+
+TEST_F(VersionTest, ACallThatRunsAgainKeepsItsVersion) {
+  StartLeaf(kLeafHost, {.shard_ids = {0}, .version = "v1"});
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v2", .weight = 1});
+  const std::vector<Process*> aggregators = StartAggregators("");
+  list_steps = [&](uint64_t /*partition*/) {
+    cluster->GetHost(1).Submit(ServiceUpdateRequest{aggregators[0]->request_id, {.version = "v3"}});
+    return std::vector<Step>{{MakeServiceRequest(kTestService, {0})},
+                             {MakeServiceRequest(kTestService, {1})}};
+  };
+  EXPECT_THAT(RunQuery(MakeServiceRequest("aggregate", {0})).versions, ElementsAre(kError));
+  EXPECT_EQ(aggregators[0]->call_count, 1);
+}
+
 TEST_F(VersionTest, TentativeRepliesReachTheCallerThoughAnotherShardIsSilent) {
   for (const char* version : {"v1", "v2"})
     StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = version});

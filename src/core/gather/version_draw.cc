@@ -87,7 +87,7 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
   }
   if (!request.shedding_rank) return;
   AddSiblingCoverage((request.sibling_count - 1) * ids.size());
-  AdmitHeavierVersions();
+  AdmitNarrowerVersions();
 }
 
 // The siblings of a nested gather need other shards of the same version: about as many as this one
@@ -102,16 +102,20 @@ void VersionDraw::AddSiblingCoverage(size_t sibling_shard_count) {
   }
 }
 
-// A version with fewer shards than the best is usually still being deployed. But one with a higher
-// weight is meant to get the queries, and the siblings may not need the shards that it lacks. If
-// one does, its reply makes the lead start again; see GatherVersion.
-void VersionDraw::AdmitHeavierVersions() {
+// A version with fewer shards than the best is usually still being deployed. But the siblings may
+// not need the shards that it lacks, if it has the higher weight, or is older and has as many as
+// they probably need. If one does need them, its reply makes the lead start again; see
+// GatherVersion.
+void VersionDraw::AdmitNarrowerVersions() {
   const Candidate best = FindBest();
   for (auto& [name, entry, coverage] : candidates_) {
-    if (!coverage.has_weight || coverage.reachable_count != best.coverage.reachable_count ||
+    const bool is_established = GetDrawWeight(*entry) > GetDrawWeight(*best.entry) ||
+                                (entry->last_new_shard_time < best.entry->last_new_shard_time &&
+                                 coverage.tree_count == best.coverage.tree_count);
+    if (!is_established || !coverage.has_weight ||
+        coverage.reachable_count != best.coverage.reachable_count ||
         coverage.served_count != best.coverage.served_count ||
-        coverage.total_count >= best.coverage.total_count ||
-        GetDrawWeight(*entry) <= GetDrawWeight(*best.entry)) {
+        coverage.total_count >= best.coverage.total_count) {
       continue;
     }
     const bool is_propagated = coverage.is_propagated;

@@ -61,7 +61,7 @@ class VersionDraw {
     return *std::ranges::max_element(candidates_, {}, &Candidate::coverage);
   }
   void AddSiblingCoverage(size_t sibling_shard_count);
-  void AdmitHeavierVersions();
+  void AdmitNarrowerVersions();
 
   NodeServices& services_;
   const GatherRequest& request_;
