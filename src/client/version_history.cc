@@ -86,7 +86,10 @@ VersionHistory::Phase VersionHistory::StartPhase(Time now, GatherRequest& reques
 void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions) {
   const TreeVersion& tree = versions.tree_version;
   const std::string& version = tree.GetVersion();
-  if (!phase.is_root || version.empty() || phase.error) return;
+  if (!phase.is_root || version.empty()) return;
+  // After a contradiction, the name stays that of the replies that the caller has got.
+  if (phase.reported_name != version) versions.alias = phase.reported_name;
+  if (phase.error) return;
   const auto passed = records_.find(phase.passed_name);
   if (passed != records_.end() && passed->second.CheckContradiction(phase.start_time, tree)) {
     phase.error =
@@ -104,7 +107,7 @@ void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions)
     record.AddBindings(now, tree);
     break;
   }
-  if (name != version) versions.alias = name;
+  versions.alias = name == version ? "" : name;
   phase.reported_name = std::move(name);
 }
 

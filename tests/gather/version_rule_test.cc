@@ -111,6 +111,26 @@ TEST_F(VersionTest, ACallerThatAlwaysNamesItsVersionMovesToTheFirstVersionOfASer
   EXPECT_EQ(result.reported_version, "v1");
 }
 
+TEST(VersionHistoryTest, AGatherThatFailsKeepsTheNameOfItsEarlierReplies) {
+  VersionHistory history;
+  const auto add_report = [&](VersionHistory::Phase& phase, const std::vector<std::string>& uses) {
+    GatherVersions versions{.tree_version = TreeVersion("v1")};
+    for (size_t index = 0; index < uses.size(); ++index)
+      versions.tree_version.TryBind(2 * (index + 1), uses[index]);
+    history.AddReport(Time(), phase, versions);
+    return versions.alias;
+  };
+  VersionHistory::Phase first{.is_root = true};
+  EXPECT_EQ(add_report(first, {"", "v1"}), "");
+  VersionHistory::Phase second{.is_root = true};
+  EXPECT_NE(add_report(second, {"v1"}), "");
+  VersionHistory::Phase later{.is_root = true, .passed_name = "v1"};
+  const std::string alias = add_report(later, {""});
+  EXPECT_NE(alias, "");
+  EXPECT_EQ(add_report(later, {"", ""}), alias);
+  EXPECT_TRUE(later.error);
+}
+
 // K1782.
 TEST_F(VersionTest, AnAggregatorRunsAgainIfItsRemoteGatherLackedTheVersionOfItsLocalOne) {
   for (const char* service : {kTestService, kDocuments}) {

@@ -46,6 +46,8 @@ class ReplicaSelector {
                                          uint32_t offset, ReplicaSet preferred);
   // False if `host` is silent. The caller then skips it, so it is probed instead.
   bool CheckReachable(HostId host);
+  // Such a host counts as silent too, although it may only not have been asked yet.
+  [[nodiscard]] bool LacksHandshake(HostId host) const { return peers_.GetBootId(host) == 0; }
 
   // Whether a replica outside `excluded` is healthy, or is at least much better than `host`.
   bool HasBetterReplica(const SelectionTerms& terms, const ReplicaList& replicas, HostId host,

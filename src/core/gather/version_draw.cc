@@ -67,8 +67,11 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
   std::vector<uint64_t> ids = request.shard_ids;
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  const auto is_reachable = [&](HostId host) {
+  const auto is_verified = [&](HostId host) {
     return selector.CheckReachable(host) && !directory.IsSuspected(host);
+  };
+  const auto is_unknown = [&](HostId host) {
+    return selector.LacksHandshake(host) && !directory.IsSuspected(host);
   };
   for (const auto& [name, version] : service.versions) {
     const VersionReplicas replicas(&service, name);
@@ -76,7 +79,10 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
     for (const uint64_t id : ids) {
       const ReplicaList hosts = replicas.FindHosts(id);
       coverage.served_count += hosts.empty() ? 0 : 1;
-      coverage.reachable_count += std::ranges::any_of(hosts, is_reachable) ? 1 : 0;
+      const bool has_verified_host = std::ranges::any_of(hosts, is_verified);
+      coverage.verified_count += has_verified_host ? 1 : 0;
+      coverage.reachable_count +=
+          has_verified_host || std::ranges::any_of(hosts, is_unknown) ? 1 : 0;
     }
     coverage.tree_count = coverage.reachable_count;
     if (request.shedding_rank) {
@@ -115,6 +121,7 @@ void VersionDraw::AdmitNarrowerVersions() {
     if (!is_established || !coverage.has_weight ||
         coverage.reachable_count != best.coverage.reachable_count ||
         coverage.served_count != best.coverage.served_count ||
+        coverage.verified_count < best.coverage.verified_count ||
         coverage.total_count >= best.coverage.total_count) {
       continue;
     }

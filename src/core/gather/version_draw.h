@@ -45,8 +45,10 @@ class VersionDraw {
     bool has_weight = false;
     // `reachable_count`, and as many of the version's other shards as the siblings probably need.
     size_t tree_count = 0;
-    size_t reachable_count = 0;  // Of the gather's distinct shards, as is the next.
+    // These three are of the gather's distinct shards.
+    size_t reachable_count = 0;  // Some host has not been found silent.
     size_t served_count = 0;
+    size_t verified_count = 0;  // Such a host has also had a handshake.
     // These two are only for a nested gather.
     size_t total_count = 0;
     bool is_propagated = false;

@@ -44,12 +44,11 @@ def run(cluster, options) -> str | None:
     new_build = cluster.build_directory
     old_build = new_build if options.control else options.released_build_directory.resolve()
     cluster.start_hosts(list(HOSTS))
-    start_services(cluster)
     for old_hosts in OLD_HOST_SETS:
         for host in HOSTS:
             cluster.build_directory = old_build if host in old_hosts else new_build
             cluster.restart_host(host)
-        wait_for_propagation()
+        start_services(cluster)
         wait_for_propagation()
         counts: collections.Counter[str] = collections.Counter()
         for _ in range(QUERY_COUNT):
