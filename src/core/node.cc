@@ -192,7 +192,7 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
   impl_->peers.PrefetchPeer(origin.peer);
   if (!services.MayBePeer(origin.peer)) {
     ++services.metrics.stale_datagrams;
-    return;
+    return impl_->directory.RefuseRemovedJoiner(origin, plaintext);
   }
   // The ports plan and measure as if nothing were coalesced.
   Bytes rest = plaintext;

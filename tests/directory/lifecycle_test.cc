@@ -59,5 +59,27 @@ TEST_F(DirectoryTest, JoinersThatStopTogetherLeaveAtOnce) {
   EXPECT_TRUE(HasConverged()) << DescribeViews();
 }
 
+// K1747.
+TEST_F(DirectoryTest, JoinerGivesUpARemovedId) {
+  Start({.listed_count = 3}, 1);
+  ServeOwnShards();
+  for (const bool restarts : {false, true}) {
+    network->RunFor(1s);
+    const HostId id = GetMachine(3).GetHostId();
+    const auto membership = std::make_shared<Membership>(
+        Membership{.link_mbps = std::vector(3, 10'000.0), .removed_hosts = {id}});
+    for (size_t index = 0; index < 3; ++index) {
+      if (restarts) {
+        GetMachine(index).Kill();
+        GetMachine(index).StartListed();
+      }
+      GetMachine(index).GetMutableNode().SetMembership(network->GetTime(), membership);
+    }
+    ASSERT_TRUE(network->RunUntil([&] { return GetMachine(3).GetHostId() != id; }, 3s));
+    ASSERT_TRUE(WaitUntilConverged(20s)) << DescribeViews();
+    ExpectCompleteGather(GetMachine(0), {3});
+  }
+}
+
 }  // namespace
 }  // namespace coflow

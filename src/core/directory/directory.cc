@@ -1,6 +1,7 @@
 #include "core/directory/directory.h"
 
 #include "base/error.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -15,6 +16,7 @@ constexpr BucketSet kAllBuckets = ~BucketSet{0};
 
 Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& peers)
     : services_(services),
+      transmitter_(transmitter),
       peers_(peers),
       transport_(services, transmitter, peers),
       puller_(services, transmitter, store_, transport_,
@@ -90,6 +92,26 @@ void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
   } else if (stored->version.boot_id != peers_.GetBootId(peer)) {
     CorrectPeer(peer, {});
   }
+}
+
+// The joiner accepts the refusal only from a host that it has verified, so its Pings get a Pong.
+void Directory::RefuseRemovedJoiner(const DatagramOrigin& origin, Bytes plaintext) {
+  const HostId peer = origin.peer;
+  const bool was_listed =
+      peers_.GetBootId(peer) != 0 && !peers_.HasCapability(peer, Capability::kJoiner);
+  if (peer < kFirstJoinerId || was_listed) return;
+  std::optional<PongFrame> pong;
+  DecodeFrames(plaintext, [&]<typename Message>(const Message& frame) {
+    if constexpr (std::is_same_v<Message, PingFrame>) {
+      pong = {.nonce = frame.nonce,
+              .ping_time = frame.sent_time,
+              .sent_time = services_.now,
+              .capabilities = kOwnCapabilities};
+    }
+  });
+  if (pong) transmitter_.SendAlone(peer, *pong, /*to_source_address=*/true);
+  const RecordVersion refusal{.boot_id = origin.boot_id, .state = RecordState::kRefused};
+  transmitter_.SendAlone(peer, RecordFrame{peer, refusal}, /*to_source_address=*/true);
 }
 
 void Directory::ExpectHost(HostId host) {

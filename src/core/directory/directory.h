@@ -91,6 +91,8 @@ class Directory {
     loader_.HandlePage(origin.peer, frame);
     puller_.HandlePage(origin.peer, frame);
   }
+  // For a datagram of a host that may not be a peer. Tells a joiner that its id has been removed.
+  void RefuseRemovedJoiner(const DatagramOrigin& origin, Bytes plaintext);
   void HandleIncarnation(HostId peer, bool has_restarted);
   // `peer` has announced its exit.
   void HandleShutdown(HostId peer) { table_.HandleShutdown(peer); }
@@ -128,6 +130,7 @@ class Directory {
   void SuspectHost(HostId host);
 
   NodeServices& services_;
+  Transmitter& transmitter_;
   Peers& peers_;
   RecordStore store_;
   GossipRings rings_{services_.options.host};

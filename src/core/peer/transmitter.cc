@@ -233,7 +233,7 @@ void Transmitter::Commit(const DatagramHeader& header, size_t size) {
     loopback_.emplace_back(loopback_buffer_.data(), loopback_buffer_.data() + size);
     return;
   }
-  if (!services_.MayBePeer(header.peer)) return;
+  if (!services_.MayBePeer(header.peer) && !header.to_source_address) return;
   CountDatagram(header.queue, size, header.has_payload);
   services_.environment.CommitDatagram(header, size);
 }
