@@ -89,10 +89,9 @@ These come from reading the code, and have no test yet.
 
 ## Shards and versions
 
-- Nested gathers choose among the versions with the most shards, so a new version with more shards [ignores its weight](tree-version.md#coverage) unless the aggregators have versions. Their least canary share is about 0.4%.
+- A newer canary with fewer shards gets no nested gathers until it has the higher weight. Their least canary share is about 0.4%.
   The cause is not known. The run was at a commit just before the joiners were merged, so the seeds may differ now.
-- A later phase passes only the name of a version, so it can use the first version of a service that had none in the earlier phase.
-- An aggregator of 0.6.0 does not report its nested gathers, so another branch of its tree can use a version ([K1641](bugs/bug-1641-old-aggregator-mixes-versions.md)). Only the order of the upgrade prevents that; see [the cases](tree-version.md#what-remains).
+- A later phase is [checked](tree-version.md#later-phases) only if it uses the same client within 15 s.
 - The gRPC bridge does not link a server's gathers to its call, so a middle tier must pass the version itself.
 
 ## Overload
@@ -186,8 +185,6 @@ These come from reading the code, and have no test yet.
 
 - A deploy that restarts 2,000 joiners in a minute takes 46 datagrams a second a host, but 4,000 on a single seed, which serves every load. The handshakes of their leads are extra.
 - Every host gets every record, four times. Records of several KiB that change often would exceed those rates.
-- The record of a dead host counts in the choice of a version until it expires, about 10 s later. So the `shards` campaign waits that long before its trees must succeed.
-  During that wait, trees failed in 11 of 300 seeds from 910000, each only while a directory still listed a joiner's former id.
 - A joiner that changes its id holds its gathers by shard id for [1.26 s more](bugs/bug-1620-rejoined-host-loads-from-one-contact.md) for each silent contact that it tries to load from.
 - An active directory never becomes inactive again, unless all hosts restart at once.
 - A host keeps about 400 bytes for each joiner id that it has met, since its replay protection needs them.
