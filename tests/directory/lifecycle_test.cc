@@ -59,6 +59,25 @@ TEST_F(DirectoryTest, JoinersThatStopTogetherLeaveAtOnce) {
   EXPECT_TRUE(HasConverged()) << DescribeViews();
 }
 
+// K1883.
+TEST_F(DirectoryTest, JoinersThatHaveLeftAreForgotten) {
+  Start({.listed_count = 3});
+  for (const bool is_clean : {true, false}) {
+    for (int count = 0; count < 40; ++count) {
+      Machine& joiner = network->AddMachine();
+      joiner.Join(&GetMachine(0));
+      network->RunFor(100ms);
+      is_clean ? joiner.Stop() : joiner.Kill();
+    }
+    network->RunFor(is_clean ? 10s : 11min);
+    EXPECT_EQ(SumMetric(&NodeMetrics::verified_peers), 3 * 2);
+  }
+  GetMachine(3).Join(&GetMachine(0));
+  Serve(3, {3});
+  network->RunFor(1s);
+  ExpectCompleteGather(GetMachine(0), {3});
+}
+
 // K1747.
 TEST_F(DirectoryTest, JoinerGivesUpARemovedId) {
   Start({.listed_count = 3}, 1);

@@ -91,6 +91,9 @@ void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
       puller_.StartPull(peer, BucketSet{1} << peer % kBucketCount);
   } else if (stored->version.boot_id != peers_.GetBootId(peer)) {
     CorrectPeer(peer, {});
+  } else if (!stored->IsLive() && IsGossiping()) {
+    // The handshake with a forgotten peer has dropped the digest that caused it.
+    SendDigest(peer, /*is_response=*/false);
   }
 }
 

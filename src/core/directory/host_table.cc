@@ -46,8 +46,9 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
   }
   if (version.state >= RecordState::kDeparted) {
     if (seeds_.contains(host)) AddLostHost(host);
+    departures_.emplace_back(services_.now, host);
     tombstones_.emplace_back(services_.now, host);
-    expiry_timer_.SetIfEarlier(services_.now + kTombstoneLifetime);
+    expiry_timer_.SetIfEarlier(services_.now + kSuspicionTimeout);
   }
   SetOnRings(host, stored.IsLive());
   HandleShutdown(host);  // The joiner's last changes can arrive after its ShutdownFrame.
@@ -224,6 +225,8 @@ void HostTable::ExpireRecords() {
     stored->change_time = services_.now;
     tombstones_.emplace_back(services_.now, host);
   });
+  expire(departures_, kSuspicionTimeout,
+         [this](Time, HostId host, StoredRecord*) { peers_.ForgetPeer(host); });
   expire(tombstones_, kTombstoneLifetime, [this](Time time, HostId host, StoredRecord* stored) {
     if (stored == nullptr) return EraseHost(host);
     if (stored->change_time <= time && !stored->is_listed) ExpireTombstone(host, *stored);
@@ -232,6 +235,7 @@ void HostTable::ExpireRecords() {
 
 // A suspected host may be cut off for any time, so its record is kept while there is room.
 void HostTable::ExpireTombstone(HostId host, const StoredRecord& stored) {
+  peers_.ForgetPeer(host);
   if (host != last_seed_) seeds_.erase(host);
   if (stored.version.state != RecordState::kSuspected || !services_.MayBePeer(host))
     return EraseHost(host);

@@ -85,6 +85,7 @@ class HostTable {
   std::deque<HostId> expired_hosts_;  // Oldest first. Some may have returned.
   ExpiryQueue expected_hosts_;
   ExpiryQueue suspicions_;
+  ExpiryQueue departures_;
   ExpiryQueue tombstones_;
   Timer expiry_timer_{services_.timers, [this] { ExpireRecords(); }};
 };

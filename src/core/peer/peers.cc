@@ -306,18 +306,19 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
   if (entry.first_answered_boot_id == 0) entry.first_answered_boot_id = origin.boot_id;
   entry.has_answered_other_incarnation |= entry.first_answered_boot_id != origin.boot_id;
   const bool is_verified = entry.boot_id == origin.boot_id;
-  PongFrame pong{.nonce = frame.nonce,
-                 .ping_time = frame.sent_time,
-                 .was_padded = !frame.padding.empty(),
-                 .is_first_contact = !entry.has_answered_other_incarnation,
-                 .has_other_incarnation = !is_verified && entry.boot_id != 0,
-                 .is_host_duplicated = IsDuplicated(origin.peer),
-                 .has_failed_disk = has_failed_disk_,
-                 .has_other_address = !services_.environment.IsFromConfiguredAddress(origin.peer),
-                 .sent_time = services_.now,
-                 .hold_time = services_.socket_delay,
-                 .capabilities = capabilities_,
-                 .continuity_id = continuity_id_};
+  PongFrame pong{
+      .nonce = frame.nonce,
+      .ping_time = frame.sent_time,
+      .was_padded = !frame.padding.empty(),
+      .is_first_contact = !entry.has_answered_other_incarnation && !IsForgotten(origin.peer),
+      .has_other_incarnation = !is_verified && entry.boot_id != 0,
+      .is_host_duplicated = IsDuplicated(origin.peer),
+      .has_failed_disk = has_failed_disk_,
+      .has_other_address = !services_.environment.IsFromConfiguredAddress(origin.peer),
+      .sent_time = services_.now,
+      .hold_time = services_.socket_delay,
+      .capabilities = capabilities_,
+      .continuity_id = continuity_id_};
   if (!is_verified || entry.state != HandshakeState::kEstablished) {
     entry.last_probe_time = services_.now;
     pong.ping = MakePing(origin.peer);
@@ -396,6 +397,19 @@ void Peers::HandleMembership() {
   StartHandshakes();
 }
 
+void Peers::ForgetPeer(HostId peer) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || services_.options.membership->Contains(peer) ||
+      services_.now < found->second.last_datagram_time + 1s) {
+    return;
+  }
+  services_.metrics.verified_peers -= found->second.boot_id != 0;
+  peers_.erase(found);
+  std::erase(met_peers_, peer);
+  if (peer >= is_forgotten_.size()) is_forgotten_.resize(peer + 1);
+  is_forgotten_[peer] = true;
+}
+
 void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& frame) {
   Peer& entry = GetPeer(origin.peer);
   // An incarnation that answers a fresh nonce after it was replaced is running beside the other.
@@ -404,7 +418,9 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   ++(entry.boot_id == 0 ? services_.metrics.verified_peers : services_.metrics.peer_restarts);
   if (entry.boot_id == 0 && services_.options.joiner_link_mbps) met_peers_.push_back(origin.peer);
   entry.previous_boot_id = std::exchange(entry.boot_id, origin.boot_id);
-  entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
+  const bool is_first_contact =
+      frame.is_first_contact && !has_returned && !IsForgotten(origin.peer);
+  entry.window = ReplayWindow(is_first_contact ? 0 : origin.sequence);
   entry.last_datagram_time = services_.now;
   entry.capabilities = frame.capabilities;
   entry.has_returned = has_returned;

@@ -54,6 +54,8 @@ class Peers final : private HandshakePacer::Delegate {
   void StartHandshakes() { handshake_pacer_.Start(); }
   // Call after the cluster file has changed. It forgets the joiners whose ids the file now has.
   void HandleMembership();
+  // Erases the state of a joiner that has left, unless it has just been heard.
+  void ForgetPeer(HostId peer);
   // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause, or
   // segmentation offload.
   void CheckPathMtu(HostId peer);
@@ -208,6 +210,9 @@ class Peers final : private HandshakePacer::Delegate {
   void SendHandshake(HostId peer) override { transmitter_.SendAlone(peer, MakeChallenge(peer)); }
 
   Peer& GetPeer(HostId peer);
+  [[nodiscard]] bool IsForgotten(HostId peer) const {
+    return peer < is_forgotten_.size() && is_forgotten_[peer];
+  }
   // As MakePing, but CountUnreachablePeers ignores it. If an adopted address has stopped
   // responding, it sends a copy to the configured one.
   PingFrame MakeChallenge(HostId peer);
@@ -245,7 +250,9 @@ class Peers final : private HandshakePacer::Delegate {
   uint64_t continuity_id_ = 0;
   Time last_handshake_end_time_ = Time::min();  // Of all peers.
   std::vector<HostId> met_peers_;               // Only on a joiner.
-  std::deque<HostId> unprobed_peers_;           // Of RequestConfirmation.
+  // By id. A handshake with such a peer is no first contact, which would accept replays.
+  std::vector<bool> is_forgotten_;
+  std::deque<HostId> unprobed_peers_;  // Of RequestConfirmation.
   Timer confirmation_timer_{services_.timers, [this] { SendConfirmationProbes(); }};
 };
 
