@@ -25,6 +25,9 @@ A suspected host's last record stays in a second index, so its shards are `unava
 **What failed.** Probing all seeds made two joiners with one id displace each other's verification at both seeds, so neither record arrived (seed 3100104 of `shards`).
 A host that sees a restart of a joiner without a record now fetches that record.
 
+"A running cluster activates every host" was false at first: a listed host whose predecessors on all rings were joiners stayed inactive for 5 s (seed 4300168).
+A listed host that starts to gossip now sends digests to the listed hosts without a record that follow it at the distances 1, 2, 4 and so on.
+
 **Costs.**
 - A gather for an unserved shard waits up to 1 s after a simultaneous start, and up to 3 s on a new cluster of joiners, as do `ListHosts` and `coflow hosts` there.
 - The shards of a killed host are `unavailable` until it returns, is removed from the cluster file, or is displaced by 128 later joiners.

@@ -205,6 +205,16 @@ TEST_P(JoinerFaultTest, JoinersThatPickOneIdWhileTheirSeedsLoadSettleAtOnce) {
   EXPECT_TRUE(WaitUntilConverged(900ms)) << DescribeViews();
 }
 
+TEST_P(JoinerFaultTest, ListedHostsAmongManyJoinersAreActivatedAtOnce) {
+  Start({.seed = GetParam(), .listed_count = 4 + GetParam()});
+  network->AddMachine().Join(nullptr);
+  Machine& first_joiner = network->machines.back();
+  for (int count = 0; count < 60; ++count) network->AddMachine().Join(&first_joiner);
+  network->RunFor(5s);
+  first_joiner.ContactSeed(GetMachine(0));
+  EXPECT_TRUE(WaitUntilConverged(2s)) << DescribeViews();
+}
+
 TEST_P(JoinerFaultTest, DirectoryConvergesAfterRandomFaults) {
   constexpr size_t kListedCount = 8;
   Start({.seed = GetParam(), .listed_count = kListedCount, .loss = 0.01}, 16);

@@ -39,7 +39,7 @@ void Directory::Activate(std::optional<HostId> source) {
   for (size_t id = 0; id < services_.options.membership->link_mbps.size(); ++id)
     ExpectHost(static_cast<HostId>(id));
   own_record_.Store();
-  if (IsGossiping()) own_record_.StartPublishing();
+  if (IsGossiping()) HandleLoadChange();
   heartbeat_timer_.SetLazily(services_.now + services_.AddJitter(kDigestInterval));
 }
 
@@ -50,7 +50,25 @@ void Directory::HandlePullEnd(PullResult result) {
 }
 
 void Directory::HandleLoadChange() {
-  if (is_active_) own_record_.StartPublishing();
+  if (!is_active_) return;
+  own_record_.StartPublishing();
+  ActivateListedHosts();
+}
+
+// Pushes miss a listed host whose predecessors are all joiners, because they do not know it. The
+// distances double, so all hosts are reached in a few steps, and each by a few others.
+void Directory::ActivateListedHosts() {
+  if (!table_.HasExpectedHosts()) return;
+  const Membership& membership = *services_.options.membership;
+  const size_t id_count = membership.link_mbps.size();
+  size_t distance = 0;
+  for (size_t offset = 1; offset < id_count; ++offset) {
+    const auto host = static_cast<HostId>((services_.options.host + offset) % id_count);
+    if (membership.Contains(host) && std::has_single_bit(++distance) &&
+        store_.Find(host) == nullptr && peers_.HasCapability(host, Capability::kDirectory)) {
+      SendDigest(host, /*is_response=*/true);
+    }
+  }
 }
 
 void Directory::AddSuccessorsAsSources() {
@@ -244,6 +262,7 @@ void Directory::SendHeartbeat() {
   if (rings_.GetHostCount() > 0)
     SendDigest(rings_.GetSuccessor(++heartbeat_count_ % kRingCount), /*is_response=*/false);
   for (const HostId host : table_.DrawLostHosts()) SendDigest(host, /*is_response=*/false);
+  ActivateListedHosts();
   detector_.CheckPredecessors();
 }
 

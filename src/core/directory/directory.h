@@ -118,6 +118,8 @@ class Directory {
   void Activate(std::optional<HostId> source);
   // Gossips with `host` until it has a record, if it is in the cluster file and is able to.
   void ExpectHost(HostId host);
+  // Sends digests to a few hosts of the cluster file that may still be inactive.
+  void ActivateListedHosts();
   void HandlePullEnd(PullResult result);
   void HandleLoadChange();
   void AddSuccessorsAsSources();

@@ -33,6 +33,7 @@ class HostTable {
   void AddLostRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
   // Puts a host of the cluster file on the rings for a short time, although it has no live record.
   void AddExpectedHost(HostId host);
+  [[nodiscard]] bool HasExpectedHosts() const { return !expected_hosts_.empty(); }
   // A seed counts as lost even after its departure, since it cannot find the others by itself.
   void AddSeed(HostId host);
   // Marks the record of `host` as departed if it is that of a joiner that has announced its exit.
