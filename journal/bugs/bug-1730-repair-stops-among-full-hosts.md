@@ -11,4 +11,4 @@ Severity: lost data
 
 **Fix.** That of K1707. The walk skips every host that is known to be silent. See [Returning to exactly two copies](../repair-convergence.md).
 
-**Tests.** `RepairConvergenceTest.RepairFindsTheOnlyHostThatTakesCopies`, `history/repair_stops_among_full_hosts`.
+**Tests.** `RepairConvergenceTest.RepairGetsPastTheLostHolderToTheOnlyHostWithSpace`, `history/repair_stops_among_full_hosts`.

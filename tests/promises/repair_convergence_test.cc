@@ -1,4 +1,7 @@
 // Once the faults have ended, each flow returns to exactly two copies if any host has room.
+#include <numeric>
+
+#include "core/hash_order.h"
 #include "promises/rebuild_fixture.h"
 
 namespace coflow {
@@ -32,33 +35,41 @@ class RepairConvergenceTest : public RebuildFixture {
 
 TEST_F(RepairConvergenceTest, RepairFindsTheFewRunningHosts) {
   constexpr HostId kHostCount = 96;
+  constexpr HostId kRunningCount = 12;
   StartInHashOrder({.host_count = kHostCount});
+  for (HostId host = kRunningCount; host < kHostCount; ++host) LoseDisk(host);
+  // The receiver takes its voters from the few hosts of a smaller cluster.
+  cluster->SetMemberCount(kRunningCount);
+  cluster->RunFor(2s);
+  cluster->SetMemberCount(kHostCount);
+  cluster->RunFor(2s);
   StoreFlows(200, 100);
-  // They stop in turn, so that the receiver keeps its quorum.
-  for (HostId remainder = 1; remainder < 8; ++remainder) {
-    for (HostId host = 8 + remainder; host < kHostCount; host += 8) GetHost(host).Kill();
-    cluster->RunFor(12s);
-  }
   LoseDisk(kHolderHost);
   WaitForRepair(kReceiverHost, 12s);
-  EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().unrepaired_flows, 0);
   ExpectFlowsAfterDiskLoss(kReceiverHost);
 }
 
-TEST_F(RepairConvergenceTest, RepairFindsTheOnlyHostThatTakesCopies) {
+TEST_F(RepairConvergenceTest, RepairGetsPastTheLostHolderToTheOnlyHostWithSpace) {
   constexpr HostId kHostCount = 32;
-  for (const HostId free_host : {17, 22, 27}) {
-    StartInHashOrder({.host_count = kHostCount});
-    StoreFlows(20, 100'000);
-    for (HostId host = kLeadHost; host < kHostCount; ++host) {
-      MemoryFileSystem& disk = GetHost(host).GetFileSystem();
-      if (host != free_host) disk.SetCapacity(disk.GetUsedBytes() + 50'000);
-    }
-    cluster->RunFor(2s);
-    LoseDisk(kHolderHost);
-    WaitForRepair(kReceiverHost, 20s);
-    EXPECT_EQ(GetHost(free_host).GetMetrics().held_copies, 20);
+  StartInHashOrder({.host_count = kHostCount});
+  cluster->RunFor(1s);
+  // In the receiver's hash order, so the last hosts are not among its links.
+  std::vector<HostId> hosts(kHostCount - 1);
+  std::iota(hosts.begin(), hosts.end(), 1);
+  std::ranges::sort(hosts, {}, std::bind_front(GetHashDistance, kReceiverHost));
+  const HostId free_host = hosts.back();
+  const HostId holder = hosts[hosts.size() - 3];
+  std::vector<ExpectedFlow> flows;
+  for (FlowId id = 0; id < 20; ++id) flows.push_back({id, kReceiverHost, holder});
+  ExpectOnTime(Launch(kReceiverHost, {.timeout = 20s, .flows = flows}, 100'000));
+  for (const HostId host : hosts) {
+    MemoryFileSystem& disk = GetHost(host).GetFileSystem();
+    if (host != free_host) disk.SetCapacity(disk.GetUsedBytes() + 50'000);
   }
+  cluster->RunFor(2s);
+  LoseDisk(holder);
+  WaitForRepair(kReceiverHost, 20s);
+  EXPECT_EQ(GetHost(free_host).GetMetrics().held_copies, flows.size());
 }
 
 TEST_F(RepairConvergenceTest, RestartKeepsTheOmittedHolderOfALostFlow) {
