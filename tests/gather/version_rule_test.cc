@@ -272,6 +272,17 @@ TEST_F(VersionTest, ACallThatRunsAgainKeepsItsVersion) {
   EXPECT_EQ(aggregators[0]->call_count, 1);
 }
 
+TEST_F(VersionTest, ALaterSiblingByHostFollowsTheDrawnVersion) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .weight = 1}).handler_time = 5ms;
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1", .weight = 1'000'000});
+  StartAggregators();
+  list_steps = [](uint64_t partition) {
+    const GatherRequest request = MakeServiceRequest(kTestService, {partition});
+    return std::vector<Step>{{partition == 0 ? request : AddressByHost(request)}};
+  };
+  EXPECT_THAT(RunTree().versions, ElementsAre("v1", "v1"));
+}
+
 TEST_F(VersionTest, TentativeRepliesReachTheCallerThoughAnotherShardIsSilent) {
   for (const char* version : {"v1", "v2"})
     StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = version});
@@ -303,6 +314,16 @@ TEST_F(VersionTest, TheVersionsOfASuspectedHostDoNotCount) {
   cluster->RunFor(500ms);
   for (int round = 0; round < 10; ++round) EXPECT_THAT(RunTree().versions, ElementsAre("", ""));
   EXPECT_THAT(RunTree("v1").versions, ElementsAre("", ""));
+}
+
+TEST_F(VersionTest, ReplicasOfAnyVersionDoNotKeepTheVersionOfASuspectedHostInTheDraw) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartAggregators();
+  Register(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v2"}, "aggregate");
+  cluster->GetHost(kOtherLeafHost).Kill();
+  ASSERT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().directory_suspicions > 0; }));
+  cluster->RunFor(500ms);
+  for (int round = 0; round < 10; ++round) EXPECT_THAT(RunTree().versions, ElementsAre("v1", "v1"));
 }
 
 TEST_F(VersionTest, AVersionWithOtherShardIdsIsNotChosen) {

@@ -32,9 +32,7 @@ std::string_view GatherVersion::GetReplyVersion(const GatherRequest& request,
 Result<bool> GatherVersion::MergeReply(const GatherRequest& request, HostId host,
                                        const ReplyFrame& frame, bool reports_nested_gathers,
                                        TreeVersion& tree) const {
-  const bool is_beside_versions =
-      frame.registration == RegistrationKind::kUnversionedBesideVersions;
-  if (is_beside_versions) {
+  if (frame.registration == RegistrationKind::kUnversionedBesideVersions) {
     if (auto tracked = CheckTracked(request); !tracked) return tl::unexpected(tracked.error());
   }
   const std::string version(GetReplyVersion(request, frame.registration));
@@ -56,17 +54,15 @@ Result<bool> GatherVersion::MergeReply(const GatherRequest& request, HostId host
   }
   if (frame.tree_version && !tree.TryMerge(*frame.tree_version)) return false;
   // The gathers below this one have had their choice. For those beside it, "" is now the version.
-  if ((skips_versions_ || is_beside_versions) && is_nested_ && tree.GetVersion().empty())
-    tree.ForbidChoice();
+  if (SkipsVersions(frame) && is_nested_ && tree.GetVersion().empty()) tree.ForbidChoice();
   return true;
 }
 
 Result<GatherVersion::Verdict> GatherVersion::AddReply(const GatherRequest& request, HostId host,
                                                        const ReplyFrame& frame,
                                                        bool reports_nested_gathers) {
-  const bool adds_uses = !is_bound_ || skips_versions_ || frame.tree_version ||
-                         frame.registration == RegistrationKind::kUnversionedBesideVersions ||
-                         !reports_nested_gathers;
+  const bool adds_uses =
+      !is_bound_ || SkipsVersions(frame) || frame.tree_version || !reports_nested_gathers;
   if (adds_uses) {
     TreeVersion tree = tentative_tree_ ? *tentative_tree_ : GetTree();
     const Result<bool> is_merged = MergeReply(request, host, frame, reports_nested_gathers, tree);
@@ -88,6 +84,10 @@ Result<GatherVersion::Verdict> GatherVersion::AddReply(const GatherRequest& requ
     if (tentative_tree_ || (frame.is_version_provisional && can_hold_replies_ && is_undecided)) {
       tentative_tree_ = std::make_unique<TreeVersion>(std::move(tree));
     } else {
+      // A gather by host has taken "" for lack of a version, and would follow one that its tree
+      // has.
+      tree_->is_provisional |=
+          is_undecided && !request.IsById() && SkipsVersions(frame) && tree.GetVersion().empty();
       tree_->uses = std::move(tree);
       is_bound_ |= request.served_version.has_value();
     }

@@ -43,6 +43,10 @@ class GatherVersion {
   // The version of the registration that has answered, as far as it binds the service.
   [[nodiscard]] std::string_view GetReplyVersion(const GatherRequest& request,
                                                  RegistrationKind kind) const;
+  // Whether the reply has no version, although neither the tree nor the service forbids one.
+  [[nodiscard]] bool SkipsVersions(const ReplyFrame& frame) const {
+    return skips_versions_ || frame.registration == RegistrationKind::kUnversionedBesideVersions;
+  }
   // Adds the uses of a reply to `tree`. Returns false if its nested gathers contradict that.
   Result<bool> MergeReply(const GatherRequest& request, HostId host, const ReplyFrame& frame,
                           bool reports_nested_gathers, TreeVersion& tree) const;

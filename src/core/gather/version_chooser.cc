@@ -34,13 +34,6 @@ auto MakeUnknownVersionError(const ServiceEntry* service, const GatherRequest& r
       known.empty() ? "it has no registration with shard ids" : "its versions are " + known);
 }
 
-bool HasUnsuspectedHost(const Directory& directory, const VersionEntry& version) {
-  return std::ranges::any_of(version.replicas, [&](const auto& entry) {
-    return !std::ranges::all_of(entry.second,
-                                [&](HostId host) { return directory.IsSuspected(host); });
-  });
-}
-
 // A version that only suspected hosts have does not count beside running unversioned registrations.
 bool HasVersions(const Directory& directory, const ServiceEntry* service) {
   if (service == nullptr) return false;

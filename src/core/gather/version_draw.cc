@@ -40,6 +40,13 @@ double GetDrawWeight(const VersionEntry& version) {
 
 }  // namespace
 
+bool HasUnsuspectedHost(const Directory& directory, const VersionEntry& version) {
+  return std::ranges::any_of(version.replicas, [&](const auto& entry) {
+    return !std::ranges::all_of(entry.second,
+                                [&](HostId host) { return directory.IsSuspected(host); });
+  });
+}
+
 VersionReplicas::VersionReplicas(const ServiceEntry* service, std::string_view version)
     : own_(version == kAnyVersion ? nullptr : FindVersionEntry(service, version)),
       any_(FindVersionEntry(service, kAnyVersion)) {}
@@ -76,9 +83,12 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
   for (const auto& [name, version] : service.versions) {
     const VersionReplicas replicas(&service, name);
     Coverage coverage{.has_weight = version.weight_sum > 0};
+    // The replicas of kAnyVersion must not make up a version whose own hosts are gone.
+    const bool is_running = HasUnsuspectedHost(directory, version);
     for (const uint64_t id : ids) {
       const ReplicaList hosts = replicas.FindHosts(id);
       coverage.served_count += hosts.empty() ? 0 : 1;
+      if (!is_running) continue;
       const bool has_verified_host = std::ranges::any_of(hosts, is_verified);
       coverage.verified_count += has_verified_host ? 1 : 0;
       coverage.reachable_count +=

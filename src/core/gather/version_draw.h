@@ -6,6 +6,8 @@
 
 namespace coflow {
 
+bool HasUnsuspectedHost(const Directory& directory, const VersionEntry& version);
+
 // The registrations that answer for one version: its own, and those of kAnyVersion.
 class VersionReplicas {
  public:
