@@ -1,6 +1,5 @@
 #include "grpc_bridge/backend_call.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
@@ -11,25 +10,12 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/percent_encoding.h"
+
 namespace coflow {
 namespace {
 
 constexpr size_t kMaxStatusBytes = 64 << 10;
-
-// A '%' without two hexadecimal digits stays as it is.
-std::string DecodePercents(std::string_view text) {
-  std::string decoded;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == '%' && index + 2 < text.size() && absl::ascii_isxdigit(text[index + 1]) &&
-        absl::ascii_isxdigit(text[index + 2])) {
-      decoded += absl::HexStringToBytes({&text[index + 1], 2});
-      index += 2;
-    } else {
-      decoded += text[index];
-    }
-  }
-  return decoded;
-}
 
 // See http-grpc-status-mapping.md of the gRPC project.
 grpc::StatusCode ConvertHttpStatus(int http_status) {

@@ -11,6 +11,7 @@
 #include <list>
 #include <thread>
 
+#include "base/percent_encoding.h"
 #include "base/signal_mask.h"
 #include "ipc/admin.h"
 #include "ipc/descriptor.h"
@@ -81,7 +82,7 @@ std::string BuildHttpResponse(const std::string& header, const MetricsSource& so
   std::optional<std::string> problem =
       snapshot ? snapshot->health_problem : "the event loop does not answer";
   if (snapshot && !problem && path.starts_with(kServicePrefix))
-    problem = FindServiceProblem(*snapshot, path.substr(kServicePrefix.size()));
+    problem = FindServiceProblem(*snapshot, DecodePercents(path.substr(kServicePrefix.size())));
   return FormatHttpResponse(
       problem ? "503 Service Unavailable" : "200 OK",
       problem.value_or("ok") +

@@ -154,6 +154,14 @@ def test_stuck_service_shows_in_health_doctor_peers_and_metrics(cluster, fetch_p
     wait_until(lambda: fetch_page("/health/search") == (200, "ok\n"))
 
 
+def test_health_of_a_service_decodes_its_name(fetch_page, lead):
+    for name, path in ("search#1", "search%231"), ("é a+b", "%C3%a9%20a+b"), ("100%", "100%25"):
+        lead.serve(name, lambda request: b"hits")
+        wait_until(lambda: fetch_page(f"/health/{path}") == (200, "ok\n"))
+    assert fetch_page("/health/100%")[0] == 200
+    assert fetch_page("/health/search%25231")[0] == 503
+
+
 def test_alert_rules_and_docs_use_only_exported_metrics(fetch_page, lead):
     lead.serve("test", lambda request: b"hits")
     lead.gather("absent", [0], timeout=TIMEOUT).wait()
