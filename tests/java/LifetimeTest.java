@@ -168,6 +168,66 @@ class LifetimeTest extends ClusterFixture {
   }
 
   @Test
+  void answerWithdrawsACancelCallbackThatHasNotStarted() throws Exception {
+    BlockingQueue<Request> requests = serveIntoQueue();
+    var future = caller.gather(createOptions());
+    Request request = requests.take();
+    CountDownLatch started = new CountDownLatch(1);
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    request.addCancelCallback(() -> {
+      started.countDown();
+      answered.join();
+    });
+    future.cancel(false);
+    started.await();
+    CountDownLatch withdrawnCallback = new CountDownLatch(1);
+    request.addCancelCallback(withdrawnCallback::countDown);
+
+    request.reply(new byte[0]);
+    answered.complete(null);
+
+    // The callbacks of all requests share one queue.
+    future = caller.gather(createOptions());
+    CountDownLatch laterCallback = new CountDownLatch(1);
+    Request laterRequest = requests.take();
+    laterRequest.addCancelCallback(laterCallback::countDown);
+    future.cancel(false);
+    laterCallback.await();
+    laterRequest.reply(new byte[0]);
+    assertEquals(1, withdrawnCallback.getCount());
+  }
+
+  @Test
+  void runningCancelCallbackDoesNotInterruptTheNextRequest() throws Exception {
+    CountDownLatch handlerStarted = new CountDownLatch(1);
+    CountDownLatch callbackStarted = new CountDownLatch(1);
+    CompletableFuture<Void> nextHandlerStarted = new CompletableFuture<>();
+    CountDownLatch callbackEnded = new CountDownLatch(1);
+    server.serve(SERVICE, new ServeOptions().threadCount(1), request -> {
+      if (handlerStarted.getCount() == 0) {
+        nextHandlerStarted.complete(null);
+        callbackEnded.await();
+      } else {
+        Thread worker = Thread.currentThread();
+        request.addCancelCallback(() -> {
+          callbackStarted.countDown();
+          nextHandlerStarted.completeOnTimeout(null, 300, TimeUnit.MILLISECONDS).join();
+          worker.interrupt();
+          callbackEnded.countDown();
+        });
+        handlerStarted.countDown();
+        callbackStarted.await();
+      }
+      request.reply(encode(String.valueOf(Thread.interrupted())));
+    });
+    var future = caller.gather(createOptions());
+    handlerStarted.await();
+    future.cancel(false);
+
+    assertEquals("false", decode(gatherOneReply(createOptions()).getPayload()));
+  }
+
+  @Test
   void stoppedServiceReleasesItsHandler() throws Exception {
     WeakReference<byte[]> reference = serveWithReply(new byte[1]);
     assertTrue(gatherOneReply(createOptions()).isSuccess());

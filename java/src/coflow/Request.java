@@ -124,9 +124,10 @@ public final class Request {
   }
 
   /**
-   * Runs {@code callback} once if the request is cancelled before it is answered. All such
-   * callbacks of the process share one thread, so it must not block. If it throws, the request
-   * fails.
+   * Runs {@code callback} once if the request is cancelled before it is answered. An answer
+   * withdraws a callback that has not started, and the handler's worker takes its next request only
+   * after a running one. All such callbacks of the process share one thread, so it must not block.
+   * If it throws, the request fails.
    */
   public void addCancelCallback(Runnable callback) {
     requireNonNull("callback", callback);
@@ -228,7 +229,7 @@ public final class Request {
     } catch (Throwable error) {
       fail(error);
     } finally {
-      Thread.interrupted(); // An interrupt of this request must not reach the next one.
+      handle.clearInterrupt(); // An interrupt of this request must not reach the next one.
     }
     handle.failWhenUnreachable(this);
   }

@@ -26,6 +26,7 @@ final class RequestHandle {
   });
 
   private long address;
+  // A cancel callback runs with the monitor of this future.
   private CompletableFuture<Void> cancellation;
   private Cleaner.Cleanable cleanable;
 
@@ -94,14 +95,39 @@ final class RequestHandle {
         Native.releaseRequest(retained);
       }
     }
-    future.thenRunAsync(callback, CANCELLATION_EXECUTOR);
+    future.thenRunAsync(() -> {
+      synchronized (future) {
+        if (!isAnswered()) {
+          callback.run();
   }
+}
+}, CANCELLATION_EXECUTOR);
+}
 
-  /** The native library calls this method. */
-  private static void handleCancellation(long address) {
-    CompletableFuture<Void> future = CANCELLATIONS.remove(address);
-    if (future != null) {
-      future.complete(null);
-    }
+/** Waits for a running cancel callback, and then clears the current thread's interrupt. */
+void clearInterrupt() {
+  CompletableFuture<Void> future;
+  synchronized (this) {
+    future = cancellation;
   }
+  if (future == null) {
+    Thread.interrupted();
+    return;
+  }
+  synchronized (future) {
+    Thread.interrupted();
+  }
+}
+
+private synchronized boolean isAnswered() {
+  return address == 0;
+}
+
+/** The native library calls this method. */
+private static void handleCancellation(long address) {
+  CompletableFuture<Void> future = CANCELLATIONS.remove(address);
+  if (future != null) {
+    future.complete(null);
+  }
+}
 }
