@@ -1,6 +1,6 @@
 # K1923: `coflow doctor` shows `ok` for a lead or a sender whose full table refuses every coflow
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the operator's tools.
@@ -11,4 +11,7 @@ Severity: wrong answer
 **Cause.** `CheckCoflowCount` (`src/doctor/capacity_checks.cc`) reads only `running_lead_coflows`, `receiving_coflows` and `inbound_coflows`. It omits `lead_coflows` and `sending_coflows`.
 By the code it also omits `running_gathers`, and compares nothing with `max_flow_count`.
 
-**Tests.** Script: `operations/doctor_omits_full_coflow_tables`, also with `--role sender`, expected to fail. Each was broken in 2 of 2 runs, and the control held in 2 of 2.
+**Fix.** The check also reads `lead_coflows`, `sending_coflows` and `running_gathers`, each against its own limit. The daemon has no gauge
+of the flows in its tables, so the check still covers only the tables of coflows, as the manual says.
+
+**Tests.** `DoctorTest.ReportsEachTableOfCoflowsThatIsHalfFullOrFull`. Script: `operations/doctor_omits_full_coflow_tables`, also with `--role sender`.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "core/status/timing.h"
 #include "doctor/checks.h"
 
 namespace coflow {
@@ -52,12 +53,24 @@ Finding CheckStorageQuota(const nlohmann::json& info, double free_bytes) {
 Finding CheckCoflowCount(const nlohmann::json& info) {
   const auto limit = info.at("max_coflow_count").get<uint64_t>();
   const nlohmann::json& node = info.at("node");
-  const auto running_count = std::max(node.at("running_lead_coflows").get<uint64_t>(),
-                                      node.at("receiving_coflows").get<uint64_t>());
-  const auto unreleased_count = node.at("inbound_coflows").get<uint64_t>();
+  const auto get_count = [&](const char* name) { return node.value(name, uint64_t{0}); };
+  // The limit applies to each role separately.
+  const uint64_t running_count =
+      std::max({get_count("running_lead_coflows"), get_count("receiving_coflows"),
+                get_count("sending_coflows"), get_count("running_gathers")});
+  const uint64_t unreleased_count = get_count("inbound_coflows");
+  const uint64_t led_count = get_count("lead_coflows");
+  const uint64_t led_limit = kIdleCoflowMultiple * limit;
   const std::string usage =
-      fmt::format("{} running and {} unreleased stored coflows; max_coflow_count is {}",
+      fmt::format("{} running coflows and {} unreleased stored ones; max_coflow_count is {}",
                   running_count, unreleased_count, limit);
+  if (2 * led_count >= led_limit && running_count < limit) {
+    return {"coflows", led_count >= led_limit ? Severity::kFailure : Severity::kWarning,
+            usage + fmt::format(", and the host remembers {} of at most {} coflows that it led",
+                                led_count, led_limit),
+            "A lead remembers a coflow for some time after its end. Raise max_coflow_count, or "
+            "spread the coflows over more leads."};
+  }
   if (2 * running_count >= limit) {
     return {"coflows", running_count >= limit ? Severity::kFailure : Severity::kWarning, usage,
             "Find their owner with `coflow top`, and end abandoned ones with `coflow cancel`."};

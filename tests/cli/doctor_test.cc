@@ -52,6 +52,27 @@ TEST(DoctorTest, ReportsAnOversizedOrFullQuotaAndUnreleasedCoflows) {
               Contains(MatchFinding("quota", Severity::kWarning, "the disk has only")));
 }
 
+TEST(DoctorTest, ReportsEachTableOfCoflowsThatIsHalfFullOrFull) {
+  const std::pair<const char*, int> limits[] = {{"running_lead_coflows", 100},
+                                                {"receiving_coflows", 100},
+                                                {"sending_coflows", 100},
+                                                {"running_gathers", 100},
+                                                {"lead_coflows", 1000}};
+  for (const auto& [gauge, limit] : limits) {
+    nlohmann::json info = R"({
+      "data_directory": ".", "storage_quota_bytes": 1000, "max_coflow_count": 100,
+      "node": {"stored_bytes": 0, "inbound_coflows": 0, "running_lead_coflows": 0,
+               "receiving_coflows": 0}})"_json;
+    for (const auto& [count, severity] : {std::pair{limit / 2 - 1, Severity::kOk},
+                                          {limit / 2, Severity::kWarning},
+                                          {limit, Severity::kFailure}}) {
+      info["node"][gauge] = count;
+      EXPECT_THAT(CheckCapacity(info), Contains(MatchFinding("coflows", severity, "")))
+          << gauge << " = " << count;
+    }
+  }
+}
+
 TEST(DoctorTest, ReportsACappedSocketBufferAndAWriteError) {
   const std::vector<Finding> findings = CheckDaemon(R"({
     "version": "1", "host_name": "a", "is_draining": false, "write_error": "No space left",
