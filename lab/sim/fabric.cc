@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/share.h"
 #include "harness/random.h"
 
@@ -154,13 +155,38 @@ void Fabric::Propagate(Link& link) {
   }
   const ImpairmentVerdict verdict =
       link.impairments.JudgeOutgoing(datagram->destination, datagram->size + kEnvelopeBytes);
-  if (verdict.copy_count == 0) {
+  const std::optional<Duration> queue_delay =
+      verdict.copy_count == 0 ? std::nullopt : PassSharedQueue(*datagram);
+  if (!queue_delay) {
     Free(datagram);
     return;
   }
+  arrival += *queue_delay;
   if (verdict.copy_count == 2) Inject(arrival + verdict.delays[1], *datagram);
   if (verdict.corrupted_bit) datagram->boot_id = 0;  // The envelope fails to authenticate.
   ScheduleArrival(arrival + verdict.delays[0], datagram);
+}
+
+void Fabric::SetSharedQueue(const SharedQueueOptions& options) {
+  COFLOW_CHECK(shard_.count == 1);
+  for (Link& link : links_) link.uses_shared_queue = false;
+  if (options.hosts.empty()) return;
+  for (const HostId host : options.hosts) links_[host].uses_shared_queue = true;
+  shared_packet_time_ = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(1 / options.packets_per_second));
+  max_shared_delay_ = shared_packet_time_ * static_cast<int64_t>(options.max_packet_count);
+}
+
+std::optional<Duration> Fabric::PassSharedQueue(const SimulatedDatagram& datagram) {
+  if (!links_[datagram.source].uses_shared_queue && !links_[datagram.destination].uses_shared_queue)
+    return Duration::zero();
+  const Time now = queue_.GetTime();
+  if (shared_idle_time_ >= now + max_shared_delay_) {
+    ++counters_.port_drops;
+    return std::nullopt;
+  }
+  shared_idle_time_ = std::max(shared_idle_time_, now) + shared_packet_time_;
+  return shared_idle_time_ - now;
 }
 
 void Fabric::ScheduleArrival(Time time, SimulatedDatagram* datagram) {

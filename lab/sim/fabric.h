@@ -78,6 +78,14 @@ class FabricEndpoint {
 
 enum class PartitionDirection : uint8_t { kBoth, kOutbound, kInbound };
 
+// One FIFO for every datagram from or to `hosts`, as in a machine or a tunnel that handles a
+// limited number of packets a second, whatever their size and DSCP.
+struct SharedQueueOptions {
+  std::vector<HostId> hosts;
+  double packets_per_second = 0;
+  size_t max_packet_count = 100;
+};
+
 class Fabric final : private SimulatedEventHandler {
  public:
   // Sees each datagram as its host sends it; returns false to drop it.
@@ -111,6 +119,8 @@ class Fabric final : private SimulatedEventHandler {
                  PartitionDirection direction = PartitionDirection::kBoth,
                  std::vector<HostId> other_hosts = {});
   void HealPartitions();
+  // Replaces the shared queue; one without hosts removes it. It needs a fabric of one shard.
+  void SetSharedQueue(const SharedQueueOptions& options);
 
   // Starts a round of at most half the RTT, by taking the datagrams that the other shards sent to
   // this one in the last round. `fabrics` is indexed by shard. The shards may run concurrently, but
@@ -127,6 +137,7 @@ class Fabric final : private SimulatedEventHandler {
     ImpairmentModel impairments;
     FabricEndpoint* receiver = nullptr;
     bool has_egress_event = false;
+    bool uses_shared_queue = false;
     Time last_arrival;  // Of the datagrams that this host has sent.
   };
 
@@ -151,6 +162,8 @@ class Fabric final : private SimulatedEventHandler {
   void AdvanceEgress(Link& link);
   void ScheduleEgress(Link& link);
   void Propagate(Link& link);
+  // Returns how long the datagram waits in the shared queue, or nothing if that drops it.
+  std::optional<Duration> PassSharedQueue(const SimulatedDatagram& datagram);
   void RouteArrival(SimulatedDatagram* datagram);
   void EnqueueAtRack(RackPort& rack_port, SimulatedDatagram* datagram);
   void ForwardFromRack(RackPort& rack_port);
@@ -166,6 +179,9 @@ class Fabric final : private SimulatedEventHandler {
   std::vector<RackPort> downlinks_;
   std::deque<SimulatedDatagram> datagrams_;
   std::vector<SimulatedDatagram*> free_datagrams_;
+  Duration shared_packet_time_{};
+  Duration max_shared_delay_{};
+  Time shared_idle_time_;  // When the last packet leaves the shared queue.
   Filter filter_;
   FabricCounters counters_;
   // In each round this shard fills one set, while the other shards read the other.

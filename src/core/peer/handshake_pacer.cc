@@ -32,7 +32,8 @@ void HandshakePacer::SendBatch() {
   next_offset_ = 1;
   if (!std::exchange(has_sent_in_round_, false)) return;
   round_count_ = std::min(round_count_ + 1, options.max_backoff_exponent);
-  timer_.Set(services_.now + options.interval * (1 << round_count_));
+  timer_.Set(services_.now +
+             std::max(options.interval * (1 << round_count_), delegate_.GetMinHandshakeInterval()));
 }
 
 }  // namespace coflow

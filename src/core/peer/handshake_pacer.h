@@ -13,6 +13,8 @@ class HandshakePacer {
   class Delegate {
    public:
     [[nodiscard]] virtual bool IsEstablished(HostId peer) const = 0;
+    // The least time between two rounds, since every host sends to a silent one.
+    [[nodiscard]] virtual Duration GetMinHandshakeInterval() const = 0;
     virtual void SendHandshake(HostId peer) = 0;
 
    protected:

@@ -17,6 +17,12 @@ constexpr Duration kDuplicateReportInterval = 10s;
 constexpr Duration kDiskNoticeInterval = 1s;
 // An exiting node cannot wait for acknowledgements, so it repeats its ShutdownFrame.
 constexpr int kShutdownFrameCount = 3;
+// A datagram after this long a gap can be the first since an outage.
+constexpr Duration kMinOutageTime = 80ms;
+
+size_t CountListedHosts(const Membership& membership) {
+  return std::ranges::count_if(membership.link_mbps, [](double mbps) { return mbps > 0; });
+}
 
 }  // namespace
 
@@ -27,7 +33,8 @@ Peers::Peers(NodeServices& services, Transmitter& transmitter, IncarnationCallba
       retry_limiter_(services, transmitter, *this),
       path_mtu_prober_(services, transmitter, [this](HostId peer) { return MakePing(peer); }),
       port_selector_(services, transmitter, *this),
-      handshake_pacer_(services, *this) {
+      handshake_pacer_(services, *this),
+      listed_host_count_(CountListedHosts(*services.options.membership)) {
   transmitter.SetCoalescingCheck(
       [this](HostId peer) { return HasCapability(peer, Capability::kCoalescing); });
   if (!services.options.get_verified_boot_id) StartHandshakes();
@@ -87,7 +94,8 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
     if (entry.window.Accept(services_.now, origin.sequence + index) && is_late)
       HandleSequenceGap(origin.peer, -1);
   }
-  entry.last_datagram_time = services_.now;
+  if (services_.now > std::exchange(entry.last_datagram_time, services_.now) + kMinOutageTime)
+    retry_limiter_.HandleReturn(origin.peer);
   if (entry.has_failed_disk) {
     ProbePeer(origin.peer, kDiskNoticeInterval);  // The Pong shows a recovery.
   } else {
@@ -358,6 +366,8 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (is_fresh) {
     entry.last_pong_time = services_.now;
     entry.last_pong_delay = services_.now - services_.socket_delay - frame.ping_time;
+    entry.queue.AddSample(services_.now, frame.ping_time);
+    RecordQueueDelay(entry.queue.GetDelay(services_.now));
     port_selector_.NotePong(origin.peer);
     // A Ping from another source port says nothing about this host's address.
     if (frame.ping_time > entry.other_port_ping_time &&
@@ -371,6 +381,21 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (is_new_incarnation) on_incarnation_(origin.peer, has_restarted);
   path_mtu_prober_.HandlePong(origin.peer, frame, is_fresh);
   if (is_fresh) retry_limiter_.HandlePong(origin.peer, frame.ping_time);
+}
+
+void Peers::RecordQueueDelay(Duration delay) {
+  common_queue_delay_ = queued_pong_count_ == 0 ? delay : std::min(common_queue_delay_, delay);
+  queued_pong_count_ = delay > 0s ? queued_pong_count_ + 1 : 0;
+  queued_pong_time_ = services_.now;
+}
+
+Duration Peers::GetQueueDelay(HostId peer) {
+  constexpr int64_t kMinQueuedPongCount = 4;
+  constexpr Duration kCommonDelayLifetime = 4s;
+  const bool has_common_queue = queued_pong_count_ >= kMinQueuedPongCount &&
+                                services_.now < queued_pong_time_ + kCommonDelayLifetime;
+  return std::max(GetPeer(peer).queue.GetDelay(services_.now),
+                  has_common_queue ? common_queue_delay_ : 0s);
 }
 
 bool Peers::HasReservedId(HostId peer, uint64_t capabilities) const {
@@ -388,6 +413,7 @@ void Peers::RefuseJoiner(const DatagramOrigin& origin, const PongFrame& frame) {
 }
 
 void Peers::HandleMembership() {
+  listed_host_count_ = CountListedHosts(*services_.options.membership);
   for (auto& [peer, entry] : peers_) {
     if (!HasReservedId(peer, entry.capabilities)) continue;
     --services_.metrics.verified_peers;

@@ -15,6 +15,7 @@
 #include "core/peer/handshake_pacer.h"
 #include "core/peer/path_mtu_prober.h"
 #include "core/peer/peer_clock.h"
+#include "core/peer/queue_meter.h"
 #include "core/peer/replay_window.h"
 #include "core/peer/retry_limiter.h"
 #include "core/peer/source_port_selector.h"
@@ -138,6 +139,24 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] Time GetLastPongTime(HostId peer) { return GetPeer(peer).last_pong_time; }
   // From the Ping of that Pong to the Pong's arrival in the socket.
   [[nodiscard]] Duration GetLastPongDelay(HostId peer) { return GetPeer(peer).last_pong_delay; }
+  [[nodiscard]] Time GetLastPingTime(HostId peer) { return GetPeer(peer).last_ping_time; }
+  // The recent delay in a queue on the path to `peer`, or on the paths to all peers; 0 if none.
+  [[nodiscard]] Duration GetQueueDelay(HostId peer);
+  // The least time between two repetitions of an unanswered request, other than a demotion.
+  [[nodiscard]] Duration GetMinRepeatInterval(HostId peer) {
+    return std::min<Duration>(QueueMeter::kDelaysPerInterval * GetQueueDelay(peer), 4s);
+  }
+  // See QueueMeter.
+  [[nodiscard]] Duration GetQueuePingInterval(HostId peer) {
+    return GetPeer(peer).queue.GetPingInterval(services_.now);
+  }
+  // If every host sends one datagram to a silent peer in this interval, that peer gets 125 a
+  // second.
+  [[nodiscard]] Duration GetFleetInterval() const {
+    constexpr Duration kIntervalPerHost = 8ms;
+    return kIntervalPerHost * static_cast<int64_t>(std::max(
+                                  listed_host_count_, services_.published_hosts.ListIds().size()));
+  }
   // Whether `peer` has sent a datagram after `time`, or after a recent Ping of ProbePeer.
   [[nodiscard]] bool IsResponsive(HostId peer, Time time);
   // The datagrams of all peers that later ones have passed, and that have not arrived since. They
@@ -195,6 +214,7 @@ class Peers final : private HandshakePacer::Delegate {
     Time other_port_ping_time = Time::min();  // Of the last Ping from another source port.
     Time last_pong_time;                      // Of a response to this host's Ping.
     Duration last_pong_delay{};
+    QueueMeter queue;
     Time handshake_end_time = Time::min();   // See HasRecentlyRestarted.
     std::optional<Time> address_probe_time;  // Of the first unanswered Ping to both addresses.
     Time last_disk_notice_time = Time::min();
@@ -207,6 +227,7 @@ class Peers final : private HandshakePacer::Delegate {
   };
 
   [[nodiscard]] bool IsEstablished(HostId peer) const override;
+  [[nodiscard]] Duration GetMinHandshakeInterval() const override { return GetFleetInterval(); }
   void SendHandshake(HostId peer) override { transmitter_.SendAlone(peer, MakeChallenge(peer)); }
 
   Peer& GetPeer(HostId peer);
@@ -228,6 +249,7 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] bool HasReservedId(HostId peer, uint64_t capabilities) const;
   void RefuseJoiner(const DatagramOrigin& origin, const PongFrame& frame);
   void AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& frame);
+  void RecordQueueDelay(Duration delay);
   void SendConfirmationProbes();
   void ReportDuplicateHost(HostId host);
   [[nodiscard]] bool IsDuplicated(HostId host) const;
@@ -243,6 +265,10 @@ class Peers final : private HandshakePacer::Delegate {
   PathMtuProber path_mtu_prober_;
   SourcePortSelector port_selector_;
   HandshakePacer handshake_pacer_;
+  size_t listed_host_count_ = 0;
+  int64_t queued_pong_count_ = 0;  // Since the last timely Pong.
+  Time queued_pong_time_;
+  Duration common_queue_delay_{};  // The least of those Pongs' delays.
   int64_t missing_count_ = 0;
   int64_t fresh_missing_count_ = 0;
   bool has_failed_disk_ = false;

@@ -19,10 +19,9 @@ void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
 }
 
 void Retry::AwaitAnswer(HostId peer, Duration timeout, Urgency urgency) {
-  Duration delay = timeout + limiter_.GetLagAllowance(peer, urgency);
-  if (limiter_.services_.now < urgency.end) {
-    delay = std::max(timeout, std::min(delay, kMaxUrgentTimeout));
-  }
+  const bool is_urgent = limiter_.services_.now < urgency.end;
+  Duration delay = timeout + limiter_.GetLagAllowance(peer, is_urgent);
+  if (is_urgent) delay = std::max(timeout, std::min(delay, kMaxUrgentTimeout));
   Start(peer, delay, urgency);
   is_retransmission_ = true;
 }
@@ -54,7 +53,8 @@ void Retry::RunAttempt() {
   NodeServices& services = limiter_.services_;
   attempt_count_ = std::min(attempt_count_ + 1, 100);
   is_retransmission_ = true;
-  timer_.Set(services.now + limiter_.DrawBackoff(peer_, urgency_, attempt_count_));
+  timer_.Set(services.now +
+             limiter_.DrawBackoff(peer_, services.now < urgency_.end, attempt_count_));
   const auto callback = callback_;  // It may destroy this object.
   callback();
 }

@@ -14,20 +14,23 @@ inline constexpr Duration kMaxUrgentBackoff = 100ms;
 // ...and an answer that is held for kMaxSharingDelay is awaited for at most this long.
 inline constexpr Duration kMaxUrgentTimeout = kMaxUrgentBackoff * 3 / 2;
 
-// Until `end`, a retransmission precedes others and backs off only as far as P3 allows.
+// Until `end`, a retransmission precedes others, and silence delays it only as far as P3 allows.
+// Thousands of hosts can wait for one peer, so `end` must be near unless the frame has a demotion.
 struct Urgency {
   Time end;
+  bool has_demotion = false;  // Then a queue on the path does not delay it either.
 
-  static const Urgency kUrgent;
   static const Urgency kBackground;
 };
-inline constexpr Urgency Urgency::kUrgent{Time::max()};
 inline constexpr Urgency Urgency::kBackground{Time::min()};
 
-// After the deadline an exchange only establishes the outcome.
+// For an exchange that a coflow needs in order to meet `deadline`.
 inline Urgency GetUrgency(const CoflowSpec& spec, Time deadline) {
-  return spec.finish_late ? Urgency::kUrgent : Urgency{deadline};
+  return IsBulk(spec) ? Urgency::kBackground : Urgency{deadline};
 }
+
+// For a frame that lowers the priority of a coflow whose senders stop by themselves at `end`.
+inline Urgency GetDemotionUrgency(Time end) { return {end, /*has_demotion=*/true}; }
 
 // Calls a callback with jittered backoff until it is stopped. The calls wait while the peer is
 // silent or lags.
@@ -43,8 +46,6 @@ class Retry {
   // The first call is already a retransmission: an answer of a healthy peer takes up to `timeout`.
   void AwaitAnswer(HostId peer, Duration timeout, Urgency urgency);
   void Stop();
-  // For use in the callback; applies from the next call on.
-  void SetUrgency(Urgency urgency) { urgency_ = urgency; }
   [[nodiscard]] Urgency GetUrgency() const { return urgency_; }
   [[nodiscard]] bool IsRunning() const { return timer_.IsSet() || wait_sequence_ != 0; }
   // The calls since the start.
@@ -58,7 +59,7 @@ class Retry {
   RetryLimiter& limiter_;
   std::function<void()> callback_;
   Timer timer_;
-  Urgency urgency_ = Urgency::kUrgent;
+  Urgency urgency_ = Urgency::kBackground;
   uint64_t wait_sequence_ = 0;  // Nonzero while it waits in the limiter.
   HostId peer_ = 0;
   uint8_t attempt_count_ = 0;

@@ -11,6 +11,10 @@ constexpr int kPingsBeforeSilence = 2;
 constexpr Duration kUrgentBackoff = 40ms;
 constexpr Duration kMinBackgroundBackoff = 40ms;
 constexpr Duration kMaxBackgroundBackoff = 1s;
+// A host that waits for many peers sends them about 10 Pings a second in all, but asks each
+// at least this often.
+constexpr Duration kPingIntervalPerPeer = 100ms;
+constexpr Duration kMaxSharedPingInterval = 10s;
 // All senders have a backlog after an outage, so each sends only a part of it in an interval.
 constexpr Duration kBackgroundInterval = 40ms;
 constexpr size_t kMinBackgroundBatchSize = 2;
@@ -42,20 +46,18 @@ Duration RetryLimiter::GetLag(HostId peer) const {
   return found == windows_.end() ? lag : std::max(lag, found->second->lag.Get(services_.now));
 }
 
-Duration RetryLimiter::GetLagAllowance(HostId peer, Urgency urgency) const {
-  return std::min(2 * GetLag(peer),
-                  services_.now < urgency.end ? kMaxUrgentBackoff : kMaxBackgroundBackoff);
+Duration RetryLimiter::GetLagAllowance(HostId peer, bool is_urgent) const {
+  return std::min(2 * GetLag(peer), is_urgent ? kMaxUrgentBackoff : kMaxBackgroundBackoff);
 }
 
-Duration RetryLimiter::DrawBackoff(HostId peer, Urgency urgency, int attempt_count) {
-  const bool is_urgent = services_.now < urgency.end;
+Duration RetryLimiter::ComputeBackoff(HostId peer, bool is_urgent, int attempt_count) const {
   const Duration timeout = std::max(transmitter_.GetRtt().GetRetransmissionTimeout(),
                                     is_urgent ? 0ms : kMinBackgroundBackoff);
   const Duration limit =
       is_urgent ? std::clamp(4 * transmitter_.GetRtt().GetBase(), kUrgentBackoff, kMaxUrgentBackoff)
                 : kMaxBackgroundBackoff;
-  return services_.AddJitter(std::max(std::min(timeout * (1 << std::min(attempt_count, 10)), limit),
-                                      GetLagAllowance(peer, urgency)));
+  return std::max(std::min(timeout * (1 << std::min(attempt_count, 10)), limit),
+                  GetLagAllowance(peer, is_urgent));
 }
 
 // A local frame is never lost, so its retransmission only polls a role that is behind. Without a
@@ -76,14 +78,36 @@ void RetryLimiter::Add(Retry& retry) {
   retry.wait_sequence_ = wait_sequence_--;
   // An urgency that has ended must not precede the background for ever.
   if (retry.urgency_.end <= services_.now) retry.urgency_ = Urgency::kBackground;
-  window->waiting.emplace(std::pair(retry.urgency_.end, retry.wait_sequence_), &retry);
+  busy_window_count_ += window->waiting.empty();
+  window->waiting.emplace(GetWaitKey(retry), &retry);
   window->timer.Set(services_.now);
 }
 
 void RetryLimiter::Remove(Retry& retry) {
   Window& window = *windows_.at(retry.peer_);
-  window.waiting.erase({retry.urgency_.end, std::exchange(retry.wait_sequence_, 0)});
-  if (window.waiting.empty()) window.timer.Stop();
+  window.waiting.erase(GetWaitKey(retry));
+  retry.wait_sequence_ = 0;
+  if (!window.waiting.empty()) return;
+  --busy_window_count_;
+  window.timer.Stop();
+}
+
+Duration RetryLimiter::GetMaxPingInterval() const {
+  return std::max({kMaxBackgroundBackoff, peers_.GetFleetInterval(),
+                   std::min(kPingIntervalPerPeer * static_cast<int64_t>(busy_window_count_),
+                            kMaxSharedPingInterval)});
+}
+
+Time RetryLimiter::GetNextPingTime(HostId peer, const Window& window, Urgency urgency) const {
+  if (urgency.has_demotion) return window.urgent_ping_time;
+  // One late Pong can be due to a pause that has ended, unless the next is overdue too. A
+  // slow peer gets retransmissions besides the Pings, so its limit is twice that of a silent one.
+  const Duration queue_interval =
+      std::max(peers_.GetQueuePingInterval(peer),
+               window.ping_count > 1 ? peers_.GetMinRepeatInterval(peer) : 0s);
+  return std::max(
+      services_.now < urgency.end ? window.urgent_ping_time : window.background_ping_time,
+      window.ping_time + Scale(std::min(queue_interval, 2 * GetMaxPingInterval()), window.jitter));
 }
 
 void RetryLimiter::Serve(HostId peer, Window& window) {
@@ -91,7 +115,12 @@ void RetryLimiter::Serve(HostId peer, Window& window) {
   while (!window.waiting.empty()) {
     Retry& retry = *window.waiting.begin()->second;
     const bool is_urgent = now < retry.urgency_.end;
-    const Time next_ping_time = is_urgent ? window.urgent_ping_time : window.background_ping_time;
+    if (!is_urgent && retry.urgency_.has_demotion) {  // It would hide the urgent retries.
+      Remove(retry);
+      Add(retry);
+      continue;
+    }
+    const Time next_ping_time = GetNextPingTime(peer, window, retry.urgency_);
     if (window.ping_count == 0 && window.is_late && now < next_ping_time) {
       return window.timer.Set(next_ping_time);
     }
@@ -127,9 +156,14 @@ void RetryLimiter::SendPing(HostId peer, Window& window) {
   }
   window.ping_time = services_.now;
   window.ping_count = std::min(window.ping_count + 1, 100);
-  window.urgent_ping_time = services_.now + DrawBackoff(peer, Urgency::kUrgent, window.ping_count);
-  window.background_ping_time =
-      services_.now + DrawBackoff(peer, Urgency::kBackground, window.ping_count);
+  window.urgent_ping_time =
+      services_.now + DrawBackoff(peer, /*is_urgent=*/true, window.ping_count);
+  window.jitter = std::chrono::duration<float>(services_.AddJitter(1s)).count();
+  // The silence about doubles from one Ping to the next.
+  const Duration interval =
+      std::max(std::min(2 * (services_.now - window.round_time), GetMaxPingInterval()),
+               ComputeBackoff(peer, /*is_urgent=*/false, 1));
+  window.background_ping_time = services_.now + Scale(interval, window.jitter);
   transmitter_.PostProbe(peer, peers_.MakePing(peer));
 }
 
@@ -147,9 +181,18 @@ void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
     window.credit = window.round_size;
   }
   if (window.is_late) {
-    window.urgent_ping_time = window.ping_time + DrawBackoff(peer, Urgency::kUrgent, 2);
-    window.background_ping_time = services_.now + DrawBackoff(peer, Urgency::kBackground, 2);
+    window.urgent_ping_time = window.ping_time + DrawBackoff(peer, /*is_urgent=*/true, 2);
+    window.background_ping_time = services_.now + DrawBackoff(peer, /*is_urgent=*/false, 2);
   }
+  if (!window.waiting.empty()) window.timer.Set(services_.now);
+}
+
+void RetryLimiter::HandleReturn(HostId peer) {
+  const auto found = windows_.find(peer);
+  if (found == windows_.end() || found->second->ping_count == 0) return;
+  Window& window = *found->second;
+  window.background_ping_time = std::min(
+      window.background_ping_time, window.ping_time + ComputeBackoff(peer, /*is_urgent=*/false, 1));
   if (!window.waiting.empty()) window.timer.Set(services_.now);
 }
 

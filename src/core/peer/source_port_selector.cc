@@ -26,6 +26,11 @@ constexpr int kMaxUnansweredRoundCount = 5;
 // with each one after which the peer keeps its port.
 constexpr Duration kMinTestInterval = 250ms;
 constexpr Duration kMaxTestInterval = 4s;
+// The rounds that a host starts with all peers together. A test that finds a better port shows that
+// paths have failed, and pays for several more.
+constexpr double kMaxRoundTokenCount = 128;
+constexpr Duration kRoundTokenInterval = 250ms;
+constexpr double kRoundTokensPerChange = 64;
 
 }  // namespace
 
@@ -38,6 +43,21 @@ Duration SourcePortSelector::GetSearchDelay(HostId peer) const {
                                   peers_.GetRetryLimiter().GetLag(peer) + services_.socket_delay);
 }
 
+// A queue explains both silence and losses, and probes would lengthen it.
+bool SourcePortSelector::TryStartRound(HostId peer, bool is_repeated_search) {
+  const Time now = services_.now;
+  const double refill_count =
+      std::chrono::duration<double>(now - std::exchange(refill_time_, now)) / kRoundTokenInterval;
+  spent_token_count_ = std::max(spent_token_count_ - refill_count, 0.0);
+  // Dead hosts leave half of the tokens to new searches.
+  if (spent_token_count_ + 1 > kMaxRoundTokenCount / (is_repeated_search ? 2 : 1) ||
+      peers_.GetQueueDelay(peer) > 0s) {
+    return false;
+  }
+  ++spent_token_count_;
+  return true;
+}
+
 void SourcePortSelector::NoteUnansweredPing(HostId peer, Time ping_time) {
   // If only the path to the peer has failed, the peer is the one that hears nothing.
   const Duration silence_time =
@@ -48,16 +68,20 @@ void SourcePortSelector::NoteUnansweredPing(HostId peer, Time ping_time) {
   }
   Test& test = GetTest(peer);
   if (test.timer.IsSet() || services_.now < test.next_search_time) return;
-  test.next_search_time = services_.now + std::min(silence_time, kMaxTestInterval);
+  // Every host searches for a dead one, and each round has two probes.
+  test.next_search_time = services_.now + std::max(std::min(silence_time, kMaxTestInterval),
+                                                   4 * peers_.GetFleetInterval());
   if (test.symptom != Symptom::kSilence) StartTest(test, Symptom::kSilence);
   RunSearchRound(peer, test);
 }
 
 // The first rounds follow each other, and each later one needs a Ping.
 void SourcePortSelector::RunSearchRound(HostId peer, Test& test) {
-  if (test.unanswered_count == kMaxUnansweredRoundCount) {
-    transmitter_.SetSourcePort(peer, 0);
-  } else if (++test.unanswered_count < kMaxUnansweredRoundCount && peers_.GetBootId(peer) != 0) {
+  const bool is_repeated = test.unanswered_count == kMaxUnansweredRoundCount;
+  if (is_repeated) transmitter_.SetSourcePort(peer, 0);
+  if (!TryStartRound(peer, is_repeated)) return;
+  if (!is_repeated && ++test.unanswered_count < kMaxUnansweredRoundCount &&
+      peers_.GetBootId(peer) != 0) {
     test.timer.Set(services_.now + GetSearchDelay(peer) * (1 << (test.unanswered_count - 1)));
   }
   test.round = test.round % kMinTestRoundCount + 1;
@@ -107,7 +131,8 @@ void SourcePortSelector::RunRound(HostId peer) {
   const bool has_losses = test.symptom == Symptom::kLosses && test.round < kMaxTestRoundCount &&
                           lost_count >= test.round / kMinTestRoundCount;
   if ((test.round > 0 && test.round % kMinTestRoundCount == 0 && !has_losses) ||
-      ++test.unanswered_count > kMaxUnansweredRoundCount) {
+      ++test.unanswered_count > kMaxUnansweredRoundCount ||
+      !TryStartRound(peer, /*is_repeated_search=*/false)) {
     test.symptom = Symptom::kNone;
     return;
   }
@@ -187,6 +212,7 @@ void SourcePortSelector::ChoosePort(HostId peer, Test& test,
       kMinProbeDeficit + std::min(current_count / kProbesPerAddedDeficit, kMinProbeDeficit);
   if (candidate_count < current_count + min_deficit || peers_.HasAdoptedOwnAddress(peer)) return;
   transmitter_.SetSourcePort(peer, test.best_candidate);
+  spent_token_count_ = std::max(spent_token_count_ - kRoundTokensPerChange, 0.0);
   test.nonce = services_.random();
   services_.environment.LogWarning(
       fmt::format("the path to host {} delivered {} probes while other paths delivered {}; using "

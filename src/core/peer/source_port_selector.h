@@ -70,6 +70,7 @@ class SourcePortSelector {
   Test& GetTest(HostId peer) { return tests_.try_emplace(peer, *this, peer).first->second; }
   [[nodiscard]] Duration GetRoundInterval() const;
   [[nodiscard]] Duration GetSearchDelay(HostId peer) const;
+  bool TryStartRound(HostId peer, bool is_repeated_search);
   void StartTest(Test& test, Symptom symptom);
   void RunSearchRound(HostId peer, Test& test);
   void RunRound(HostId peer);
@@ -84,6 +85,8 @@ class SourcePortSelector {
   std::unordered_map<HostId, Test> tests_;
   Time loss_test_time_ = Time::min();  // Of the last one, with any peer.
   Duration loss_test_interval_{};
+  double spent_token_count_ = 0;  // One for each round, with any peer.
+  Time refill_time_ = services_.now;
 };
 
 }  // namespace coflow

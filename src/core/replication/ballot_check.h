@@ -15,7 +15,7 @@ class BallotCheck {
       : services_(services), transmitter_(transmitter), group_(group) {}
 
   // Calls `on_confirmed` once enough voters have responded. It repeats nothing, and drops the
-  // oldest checks if too many wait.
+  // oldest checks if too many wait. While the paths have queues, calls share their requests.
   void StartCheck(bool asks_spares, std::function<void()> on_confirmed);
   void HandleResponse(HostId peer, const WitnessStateFrame& frame);
 
@@ -24,15 +24,21 @@ class BallotCheck {
     uint64_t request_id = 0;
     Ballot ballot;
     std::vector<HostDirectory> confirming_directories;
-    std::function<void()> on_confirmed;
+    std::vector<std::function<void()>> callbacks;
   };
 
+  void SendRequests();
   void FinishIfConfirmed(const std::deque<Check>::iterator& check);
 
   NodeServices& services_;
   Transmitter& transmitter_;
   const WitnessGroup& group_;
   std::deque<Check> checks_;
+  // For the next check, which starts no earlier than `next_send_time_`.
+  std::vector<std::function<void()>> next_callbacks_;
+  bool next_asks_spares_ = false;
+  Time next_send_time_;
+  Timer timer_{services_.timers, [this] { SendRequests(); }};
 };
 
 }  // namespace coflow

@@ -77,8 +77,8 @@ void HistoryCommands::StartCommand(Step step, bool assume_current, RecoveryCallb
   assume_current_ = assume_current;
   callback_ = std::move(callback);
   summary_ = {};
-  search_.emplace(services_, group_.GetCoordination().transmitter, services_.options.host,
-                  table_.GetWitnesses(), [] {});
+  search_.emplace(services_, group_.GetCoordination().transmitter, group_.GetCoordination().peers,
+                  services_.options.host, table_.GetWitnesses(), [] {});
   search_->Accelerate();
   group_.RepeatRequests();
 }

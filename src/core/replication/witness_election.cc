@@ -32,8 +32,8 @@ void WitnessGroup::Start() {
 }
 
 void WitnessGroup::StartSearch() {
-  search_.emplace(services_, coordination_.transmitter, coordination_.owner, table_.GetWitnesses(),
-                  [this] { ScheduleUpdate(); });
+  search_.emplace(services_, coordination_.transmitter, coordination_.peers, coordination_.owner,
+                  table_.GetWitnesses(), [this] { ScheduleUpdate(); });
   search_->QueryMembers(GetWitnessSet());
 }
 

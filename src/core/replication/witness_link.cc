@@ -63,6 +63,9 @@ void WitnessLink::RequestState() {
 }
 
 void WitnessLink::RepeatRequests() {
+  const Time now = coordination_.services.now;
+  if (now < repeat_time_ + coordination_.peers.GetMinRepeatInterval(host)) return;
+  repeat_time_ = now;
   if (needs_state_) RequestState();
   if (state == WitnessState::kScanning) RequestPage();
 }
@@ -78,10 +81,7 @@ void WitnessLink::ResumeRetries() {
 }
 
 void WitnessLink::AwaitResponse(Retry& retry, Duration sync_time) {
-  const NodeOptions& options = coordination_.services.options;
-  // A commit can wait for a session. Many of the other links are to silent candidates.
-  const Duration urgent_time =
-      needs_session ? options.host_loss_timeout : GetWitnessTickInterval(options);
+  const Duration urgent_time = GetWitnessTickInterval(coordination_.services.options);
   retry.AwaitAnswer(host, coordination_.transmitter.GetRtt().GetRetransmissionTimeout() + sync_time,
                     Urgency{request_time + urgent_time});
 }

@@ -53,7 +53,8 @@ class WitnessLink {
   void Open(bool with_session);
   // Sends the current witness set and requests the host's state, in the same session.
   void RequestState();
-  // Sends the requests that have no response, and restarts their backoff.
+  // Sends the requests that have no response, and restarts their backoff, unless the last ones may
+  // still be in a queue.
   void RepeatRequests();
   void StopRetries();
   void ResumeRetries();
@@ -100,6 +101,7 @@ class WitnessLink {
   bool needs_state_ = false;
   FactVersion stored_set_version_;
   uint64_t fill_index_ = 0;
+  Time repeat_time_;  // Of the last RepeatRequests.
   Time clock_offset_time_;
   Time first_reading_time_;
   Duration max_first_offset_{};  // An upper bound on the offset at that time.

@@ -11,10 +11,12 @@ constexpr size_t kAcceleratedWindowSize = 256;
 
 }  // namespace
 
-WitnessSearch::WitnessSearch(NodeServices& services, Transmitter& transmitter, HostId owner,
-                             const WitnessSet& stored_set, std::function<void()> on_progress)
+WitnessSearch::WitnessSearch(NodeServices& services, Transmitter& transmitter, Peers& peers,
+                             HostId owner, const WitnessSet& stored_set,
+                             std::function<void()> on_progress)
     : services_(services),
       transmitter_(transmitter),
+      peers_(peers),
       owner_(owner),
       on_progress_(std::move(on_progress)),
       request_id_(services.random()),
@@ -41,7 +43,8 @@ void WitnessSearch::SendQuery(HostId host) {
   transmitter_.Post(host, WitnessOpenFrame{owner_, request_id_});
   if (!silent_times_.contains(host)) {
     if (Query& query = queries_[host]; query.attempt_count < kPromptQueryCount) {
-      const Duration timeout = transmitter_.GetRtt().GetRetransmissionTimeout();
+      const Duration timeout =
+          transmitter_.GetRtt().GetRetransmissionTimeout() + 2 * peers_.GetQueueDelay(host);
       query.retry_time = services_.now + timeout * (1 << query.attempt_count++);
       return;
     }
@@ -70,7 +73,9 @@ void WitnessSearch::AddSet(const WitnessSet& set, bool is_backup) {
 }
 
 void WitnessSearch::HandleIncarnation(HostId host, bool has_restarted) {
-  if (IsPending(host) || (has_restarted && responses_.erase(host) > 0)) QueryHost(host);
+  if (!IsPending(host) && !(has_restarted && responses_.erase(host) > 0)) return;
+  ForgetQuery(host);
+  QueryHost(host);
 }
 
 void WitnessSearch::HandleMembership() {
@@ -88,27 +93,26 @@ void WitnessSearch::HandleMembership() {
 
 void WitnessSearch::Accelerate() {
   is_accelerated_ = true;
-  if (silent_times_.size() <= services_.options.handshake.burst_size) {
-    acceleration_time_ = services_.now;
-  } else {
-    for (const auto& [history, set] : sets_) {
-      for (const HostId host : ListMembers(set)) {
-        if (silent_times_.contains(host)) SendQuery(host);
-      }
+  // Few hosts have the same members, but all of them may be waiting for any other host.
+  if (silent_times_.size() <= services_.options.handshake.burst_size)
+    acceleration_time_ = services_.now - peers_.GetFleetInterval();
+  for (const auto& [history, set] : sets_) {
+    for (const HostId host : ListMembers(set)) {
+      if (silent_times_.contains(host)) SendQuery(host);
     }
   }
   for (auto& [host, query] : queries_) query.retry_time = std::min(query.retry_time, services_.now);
   timer_.SetIfEarlier(services_.now);
 }
 
-// Half of a fleet can search at once, so the rate of these queries does not grow with its size. No
-// request waits for a deputy.
+// A whole fleet can search at once, so neither the queries that one host sends nor those that it
+// gets grow with the fleet's size. No request waits for a deputy.
 Duration WitnessSearch::GetSilentQueryInterval() const {
   const Duration interval = IsOwner()
                                 ? kMinSilentQueryInterval
                                 : WitnessTicks::kLoss * GetWitnessTickInterval(services_.options);
   const size_t burst_count = silent_times_.size() / services_.options.handshake.burst_size;
-  return interval * static_cast<int64_t>(1 + burst_count);
+  return std::max(interval * static_cast<int64_t>(1 + burst_count), peers_.GetFleetInterval());
 }
 
 // A deputy needs only a newer set than its own, whose voters are among the first hosts that run.

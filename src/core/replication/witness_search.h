@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "core/peer/transmitter.h"
+#include "core/peer/peers.h"
 #include "core/replication/candidate_order.h"
 #include "core/replication/registrars.h"
 #include "core/replication/witness_set.h"
@@ -19,7 +19,7 @@ class WitnessSearch {
  public:
   // `stored_set` is this host's own, if it has one. `on_progress` runs when the results of the
   // const methods may have changed with time.
-  WitnessSearch(NodeServices& services, Transmitter& transmitter, HostId owner,
+  WitnessSearch(NodeServices& services, Transmitter& transmitter, Peers& peers, HostId owner,
                 const WitnessSet& stored_set, std::function<void()> on_progress);
 
   [[nodiscard]] uint64_t GetRequestId() const { return request_id_; }
@@ -93,6 +93,7 @@ class WitnessSearch {
 
   NodeServices& services_;
   Transmitter& transmitter_;
+  Peers& peers_;
   HostId owner_;
   std::function<void()> on_progress_;
   uint64_t request_id_;

@@ -161,11 +161,12 @@ void ReceivedCoflow::RelayStatus(HostId sender) {
           : view_->GetDeadline() + Scale(spec.timeout, kClockRateTolerance);
   // After a success, only a sender whose flow another took over can have granted bytes left.
   const bool is_urgent = !outcome.IsSuccess() || replaced_senders_.contains(sender);
-  layers_.announcer.AnnounceStatus(sender, {GetKey(), outcome},
-                                   {.send_delay = kPacedDelay,
-                                    .ack_delay = outcome.HasEnded() ? kLazyDelay : 0s,
-                                    .urgency = is_urgent ? Urgency{end} : Urgency::kBackground,
-                                    .expiry = end});
+  layers_.announcer.AnnounceStatus(
+      sender, {GetKey(), outcome},
+      {.send_delay = kPacedDelay,
+       .ack_delay = outcome.HasEnded() ? kLazyDelay : 0s,
+       .urgency = is_urgent ? GetDemotionUrgency(end) : Urgency::kBackground,
+       .expiry = end});
 }
 
 // Senders that have not offered may be losing their Offers at a congested port. But most of them

@@ -643,13 +643,14 @@ void LedCoflow::AnnounceTo(HostId host) {
   const bool may_run_late = spec_.finish_late && !announced_.IsFinal(spec_);
   const Time expiry = std::max(end + services.options.retry_period,
                                may_run_late ? deadline_ + services.options.copy_retention : end);
+  const Time urgency_end = may_run_late ? expiry : end + services.options.outcome_timeout;
   lead_.announcer_.AnnounceStatus(
       host, MakeStatusFrame(host),
       {.send_delay = list_.is_sent_by_lead && !is_watching ? kPacedDelay : 0s,
        .ack_delay = is_urgent ? (announced_.HasEnded() ? kLazyDelay : 0s) : kSuccessAckDelay,
-       .urgency = announced_.IsSuccess()
-                      ? Urgency::kBackground
-                      : GetUrgency(spec_, end + services.options.outcome_timeout),
+       .urgency = announced_.IsSuccess()        ? Urgency::kBackground
+                  : announced_.HasLowPriority() ? GetDemotionUrgency(urgency_end)
+                                                : GetUrgency(spec_, urgency_end),
        .expiry = is_essential ? kNever : expiry});
   if (announced_.HasLowPriority() && !announced_.IsFinal(spec_)) MonitorDemotion(host);
 }
@@ -663,7 +664,7 @@ void LedCoflow::MonitorDemotion(HostId receiver) {
           const Time end = std::max(deadline_, GetServices().now + kBulkTimeout);
           lead_.announcer_.AnnounceStatus(
               sender, MakeStatusFrame(sender),
-              {.send_delay = kPacedDelay, .urgency = Urgency{end}, .expiry = end});
+              {.send_delay = kPacedDelay, .urgency = GetDemotionUrgency(end), .expiry = end});
         });
   }
   demotion_relay_->AddReceiver(receiver);

@@ -70,6 +70,12 @@ bool PeerMonitor::IsLost(HostId host) const {
                                    : membership.IsRemoved(host);
 }
 
+// Every host of the fleet may be monitoring the same one.
+Duration PeerMonitor::GetProbeInterval(Duration max_interval) const {
+  return std::max(ComputeHeartbeatInterval(host_count_, timeout_),
+                  std::min(peers_.GetFleetInterval(), max_interval));
+}
+
 void PeerMonitor::CheckHost(HostId id) {
   Host& host = hosts_[id];
   const bool is_member = services_.options.membership->Contains(id);
@@ -79,15 +85,17 @@ void PeerMonitor::CheckHost(HostId id) {
     host.unanswered_duration = {};
     host.is_lost = false;
     if (std::exchange(host.is_silent, false) && on_recovery_) on_recovery_(id);
-    if (heard_time != Time() &&
-        host.silence < ComputeHeartbeatInterval(host_count_, timeout_) * 7 / 8) {
-      return;
-    }
+    if (heard_time != Time() && host.silence < GetProbeInterval(timeout_ / 6) * 7 / 8) return;
     host.probe_time = services_.now;
   } else {
     host.unanswered_duration += interval_;
   }
-  if (is_member) unprobed_hosts_.push_back(id);
+  // Any Ping reveals the return of a silent host.
+  if (is_member &&
+      (!host.is_silent ||
+       services_.now >= peers_.GetLastPingTime(id) + GetProbeInterval(timeout_ / 3) * 7 / 8)) {
+    unprobed_hosts_.push_back(id);
+  }
   // A host that this incarnation has never heard may have been silent for long before its start.
   const Duration delay = GetRepairDelay(services_) / (heard_time == Time() ? 4 : 1);
   const bool has_timed_out = host.silence >= timeout_;

@@ -63,6 +63,7 @@ class PeerMonitor {
     Time probe_time = Time::min();  // Of the first heartbeat since the host was last heard.
   };
 
+  [[nodiscard]] Duration GetProbeInterval(Duration max_interval) const;
   void CheckHost(HostId id);
   void CheckHosts();
   void SendProbes();

@@ -16,7 +16,7 @@ class StatusAnnouncer {
   struct Schedule {
     Duration send_delay{};  // See Transmitter::Post.
     Duration ack_delay{};   // How long the destination may hold its acknowledgement.
-    Urgency urgency = Urgency::kUrgent;
+    Urgency urgency = GetDemotionUrgency(kNever);
     Time expiry = kNever;
   };
 

@@ -149,8 +149,14 @@ void InboundTransfer::Start(HostId sender, uint64_t granted_size) {
   Enqueue();
   if (GetOutstandingSize() > 0) {
     retry_.Start(sender_, group_.ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout(),
-                 Urgency::kUrgent);
+                 GetRetryUrgency());
   }
+}
+
+// A bulk flow recovers from a single loss as fast as any other, but can be starved for minutes.
+Urgency InboundTransfer::GetRetryUrgency() const {
+  return {std::max(GetUrgency(group_.GetSpec(), group_.GetTerms().deadline).end,
+                   data_time_ + kMaxUrgentBackoff)};
 }
 
 void InboundTransfer::Enqueue() {
@@ -223,9 +229,9 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   if (GetOutstandingSize() == 0) {
     StopAwaiting();
   } else if (!had_gap && HasUrgentGap()) {
-    retry_.Start(sender_, GetPort().GetStallTimeout(charge_) / 2, Urgency::kUrgent);
+    retry_.Start(sender_, GetPort().GetStallTimeout(charge_) / 2, GetRetryUrgency());
   } else if (retry_.GetAttemptCount() > 0) {
-    retry_.Start(sender_, GetPort().GetStallTimeout(charge_), Urgency::kUrgent);
+    retry_.Start(sender_, GetPort().GetStallTimeout(charge_), GetRetryUrgency());
   }
   UpdateRemainingWork();
   Enqueue();
@@ -236,7 +242,7 @@ void InboundTransfer::AcceptPrefix(Bytes bytes, Time data_time) {
   AcceptData(0, bytes);
   if (GetOutstandingSize() == 0) return;
   data_time_ = advance_time_ = data_time;
-  retry_.Start(sender_, Duration::zero(), Urgency::kUrgent);
+  retry_.Start(sender_, Duration::zero(), GetRetryUrgency());
 }
 
 // The sender's port is busy or throttled, so the next probe waits for a multiple of the time that
@@ -246,7 +252,7 @@ void InboundTransfer::HandleSenderQueue() {
   SetProbe(Probe::kNone);
   group_.activity_time_ = GetServices().now;
   group_.RecordSenderDelay(GetServices().now - advance_time_);
-  retry_.Start(sender_, group_.GetSenderTimeout(), Urgency::kUrgent);
+  retry_.Start(sender_, group_.GetSenderTimeout(), GetRetryUrgency());
 }
 
 // The next `max_size` bytes, at most, that are missing in `resend_range_`.
@@ -320,7 +326,7 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
     COFLOW_CHECK(GetReceivedSize() <= granted_size_ && granted_size_ <= size_);
   }
   refill_size_ = flow_limit - std::min(quantum, flow_limit / 2);
-  if (!retry_.IsRunning()) retry_.Start(sender_, port.GetStallTimeout(charge_), Urgency::kUrgent);
+  if (!retry_.IsRunning()) retry_.Start(sender_, port.GetStallTimeout(charge_), GetRetryUrgency());
   Enqueue();
   return true;
 }
@@ -374,8 +380,8 @@ void InboundTransfer::HandleTimeout() {
   }
   const bool is_stalled = state_ == InboundTransferState::kStalled;
   if (now < loss_time) {
-    if (is_stalled) return retry_.AwaitAnswer(sender_, loss_time - now, Urgency::kUrgent);
-    return retry_.Start(sender_, std::min(stall_time, loss_time) - now, Urgency::kUrgent);
+    if (is_stalled) return retry_.AwaitAnswer(sender_, loss_time - now, GetRetryUrgency());
+    return retry_.Start(sender_, std::min(stall_time, loss_time) - now, GetRetryUrgency());
   }
   if (group_.IsScheduled()) ++GetServices().metrics.resend_requests_sent;
   if (has_later_bytes || probe_ == Probe::kAnswered || !group_.IsScheduled()) {
@@ -392,8 +398,6 @@ void InboundTransfer::HandleTimeout() {
   // A sender that has ignored a probe may be dead, and must not keep other flows from starting.
   if (probe_ == Probe::kSent) SetReservation(false);
   SetProbe(Probe::kSent);
-  // A bulk coflow can be starved for minutes.
-  if (now > data_time_ + kBulkTimeout) retry_.SetUrgency(Urgency::kBackground);
   PostGrant({gap.begin, std::min(gap.end, gap.begin + GetDatagramCapacity())},
             group_.GetServiceClass());
 }

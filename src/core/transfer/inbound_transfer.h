@@ -96,6 +96,7 @@ class InboundTransfer {
   // Takes the flow's turn. Returns false if the port has no room.
   bool Grant(ServiceClass service_class);
   void PostGrant(Range range, ServiceClass service_class);
+  [[nodiscard]] Urgency GetRetryUrgency() const;
   void HandleTimeout();
 
   InboundGroup& group_;

@@ -1,0 +1,195 @@
+// The control traffic that reaches a slow or paused host grows neither with the fleet nor with that
+// host's delay. See journal/probe-intervals.md.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <numeric>
+
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+constexpr HostId kSlowHost = 9;
+constexpr double kMaxPacketRate = 500;
+
+enum class Slowness : uint8_t { kPaused, kRateLimited };
+
+class ControlTrafficTest : public ScenarioTest {
+ protected:
+  void StartFleet(size_t host_count) {
+    StartInHashOrder({.host_count = host_count,
+                      .fabric = {.link_mbps = 10'000},
+                      .store_kind = StoreKind::kTiming});
+  }
+  // Unlike the first incarnations, these have verified no peer and need every host's response.
+  void StartNewFleet(size_t host_count) {
+    StartFleet(host_count);
+    for (size_t host = 0; host < host_count; ++host) Restart(host);
+  }
+  void SlowDownHost(Slowness slowness) {
+    if (slowness == Slowness::kPaused) return GetHost(kSlowHost).Pause();
+    cluster->GetFabric().SetSharedQueue({.hosts = {kSlowHost}, .packets_per_second = 700});
+  }
+  void HealHost() {
+    GetHost(kSlowHost).Resume();
+    cluster->GetFabric().SetSharedQueue({});
+  }
+  [[nodiscard]] std::vector<HostId> ListHosts() const {
+    std::vector<HostId> hosts(cluster->GetOptions().host_count);
+    std::iota(hosts.begin(), hosts.end(), 0);
+    return hosts;
+  }
+  // The datagrams without payload that are sent in a second to `destination`, or to all hosts.
+  double MeasurePacketRate(Duration duration, std::optional<HostId> destination = kSlowHost) {
+    std::map<size_t, size_t> frame_counts;
+    size_t packet_count = 0;
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      if (datagram.has_payload ||
+          datagram.destination != destination.value_or(datagram.destination))
+        return true;
+      ++packet_count;
+      DecodeFrames(datagram.GetPlaintext(),
+                   [&](const auto& frame) { ++frame_counts[Frame(frame).index()]; });
+      return true;
+    });
+    cluster->RunFor(duration);
+    cluster->GetFabric().SetFilter(nullptr);
+    const double rate = packet_count / std::chrono::duration<double>(duration).count();
+    fmt::print("{:.0f} packets/s; frames by type: {}\n", rate, frame_counts);
+    return rate;
+  }
+  // Every other host sends one flow to the slow host, and receives one from it.
+  Coflow LaunchShuffle(Duration timeout) {
+    CoflowOptions options{.timeout = timeout};
+    for (const HostId host : ListHosts()) {
+      if (host == kSlowHost) continue;
+      options.flows.push_back({options.flows.size(), kSlowHost, host});
+      options.flows.push_back({options.flows.size(), host, kSlowHost});
+    }
+    return Launch(0, std::move(options), 3000);
+  }
+  bool CanStore(HostId receiver) {
+    const Coflow coflow = Launch(receiver, {.timeout = 3s, .flows = {{0, receiver, 1}}}, 100);
+    return !GetError(coflow.sends[0]);
+  }
+};
+
+class SlowHostTrafficTest : public ControlTrafficTest,
+                            public testing::WithParamInterface<std::tuple<size_t, Slowness>> {
+ protected:
+  static size_t GetHostCount() { return std::get<size_t>(GetParam()); }
+  static Slowness GetSlowness() { return std::get<Slowness>(GetParam()); }
+  // Each host needs this long to back off.
+  static Duration GetSettlingTime() { return 2s + GetHostCount() * 10ms; }
+};
+
+TEST_P(SlowHostTrafficTest, FirstStart) {
+  StartNewFleet(GetHostCount());
+  SlowDownHost(GetSlowness());
+  cluster->RunFor(GetSettlingTime());
+  EXPECT_LE(MeasurePacketRate(GetSettlingTime()), kMaxPacketRate);
+  if (GetSlowness() == Slowness::kPaused) HealHost();
+  cluster->RunFor(GetSettlingTime());
+  EXPECT_TRUE(CanStore(0));
+  EXPECT_TRUE(CanStore(kSlowHost));
+}
+
+// A request that waits for the history accelerates its host's search.
+TEST_P(SlowHostTrafficTest, FirstStartWithRequests) {
+  StartNewFleet(GetHostCount());
+  SlowDownHost(GetSlowness());
+  cluster->RunFor(GetSettlingTime());
+  double packet_rate = 0;
+  constexpr int kRoundCount = 20;
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (const HostId host : ListHosts()) {
+      if (host != kSlowHost) Launch(host, {.timeout = 2s, .flows = {{0, host, host}}}, 100);
+    }
+    packet_rate += MeasurePacketRate(GetSettlingTime() / 2 / kRoundCount) / kRoundCount;
+  }
+  EXPECT_LE(packet_rate, kMaxPacketRate);
+}
+
+TEST_P(SlowHostTrafficTest, Idle) {
+  StartFleet(GetHostCount());
+  cluster->RunFor(1s);
+  SlowDownHost(GetSlowness());
+  EXPECT_LE(MeasurePacketRate(10s), kMaxPacketRate);
+}
+
+TEST_P(SlowHostTrafficTest, Shuffle) {
+  StartFleet(GetHostCount());
+  cluster->RunFor(1s);
+  SlowDownHost(GetSlowness());
+  const Coflow coflow = LaunchShuffle(600s);
+  cluster->RunFor(GetSettlingTime());
+  EXPECT_LE(MeasurePacketRate(GetSettlingTime()), kMaxPacketRate);
+  if (GetSlowness() == Slowness::kPaused) HealHost();
+  ExpectOnTime(coflow);
+}
+
+constexpr std::array kSlownesses{Slowness::kPaused, Slowness::kRateLimited};
+INSTANTIATE_TEST_SUITE_P(Small, SlowHostTrafficTest,
+                         testing::Combine(testing::Values<size_t>(200),
+                                          testing::ValuesIn(kSlownesses)));
+// Each takes minutes and gigabytes. Run them with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, SlowHostTrafficTest,
+                         testing::Combine(testing::Values<size_t>(2000),
+                                          testing::ValuesIn(kSlownesses)));
+
+TEST_F(ControlTrafficTest, SharedNetworkReturnsToIdleAfterAShuffle) {
+  StartFleet(64);
+  cluster->RunFor(1s);
+  cluster->GetFabric().SetSharedQueue({ListHosts(), 3500, 700});
+  CoflowOptions options{.timeout = 20s};
+  for (const HostId sender : ListHosts()) {
+    for (const HostId receiver : ListHosts()) {
+      if (sender != receiver) options.flows.push_back({options.flows.size(), receiver, sender});
+    }
+  }
+  Launch(0, std::move(options), 100);
+  cluster->RunFor(80s);
+  EXPECT_LT(MeasurePacketRate(10s, std::nullopt), 3500 * 3 / 4);
+  for (const HostId host : {0, 2, 3}) EXPECT_TRUE(CanStore(host));
+}
+
+TEST_F(ControlTrafficTest, LinkReturnsToIdleAfterAPartition) {
+  StartFleet(80);
+  std::vector<HostId> zone = ListHosts();
+  zone.resize(40);
+  for (const HostId host : zone) {
+    const Coflow coflow = Launch(host, {.timeout = 60s, .flows = MakeFanIn(host, 40, 40)}, 100);
+    ASSERT_EQ(GetError(coflow.sends[0]), std::nullopt);
+  }
+  cluster->RunFor(5s);
+  cluster->GetFabric().SetSharedQueue({zone, 4500, 900});
+  const double idle_rate = MeasurePacketRate(10s, std::nullopt);
+  cluster->GetFabric().Partition(zone);
+  cluster->RunFor(10s);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(30s);
+  EXPECT_LT(MeasurePacketRate(10s, std::nullopt), 1.5 * idle_rate);
+  for (const HostId host : {0, 2, 3}) EXPECT_TRUE(CanStore(host));
+}
+
+// The lead's Pings to host 1 have backed off for seconds when the queue disappears.
+TEST_F(ControlTrafficTest, DemotionArrivesWithin200MillisecondsAfterCongestion) {
+  Start({.host_count = 4});
+  const Coflow coflow = Launch(0, {.timeout = 600s, .flows = MakeFanIn(0, 1, 1)}, 50 << 20);
+  cluster->RunFor(100ms);
+  cluster->GetFabric().SetSharedQueue({.hosts = {1}, .packets_per_second = 100});
+  cluster->RunFor(20s);
+  cluster->GetFabric().Partition({1});
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  cluster->RunFor(5s);
+  ASSERT_FALSE(coflow.sends[0]->is_finished);
+  cluster->GetFabric().HealPartitions();
+  cluster->GetFabric().SetSharedQueue({});
+  const Time heal_time = cluster->GetTime();
+  EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kMissed);
+  EXPECT_LT(coflow.sends[0]->times.back() - heal_time, 200ms);
+}
+
+}  // namespace
+}  // namespace coflow
