@@ -80,17 +80,21 @@ TEST_F(CapacityTest, BusySenderMeasuresItsSlowPath) {
 }
 
 TEST_F(CapacityTest, SlowPathWithAnUnsteadyRateIsMeasured) {
-  Start({.host_count = 3, .fabric = {.link_mbps = 100}});
-  cluster->RunFor(1s);
-  Launch(0, {.timeout = 3s, .flows = {{0, 1, 0}}}, 8'000'000);
+  // One seed names the path in 26 to 53 of the steps, depending on the nodes' random choices.
+  constexpr int kSeedCount = 16;
   int named_count = 0;
-  for (int step = 0; step < 60; ++step) {
-    cluster->GetFabric().SetImpairments(0, {.path_mbps = step % 2 == 0 ? 3U : 10U});
-    cluster->RunFor(50ms);
-    named_count +=
-        GetHost(0).GetMetrics().egress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath);
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    Start({.host_count = 3, .seed = seed, .fabric = {.link_mbps = 100}});
+    cluster->RunFor(1s);
+    Launch(0, {.timeout = 3s, .flows = {{0, 1, 0}}}, 8'000'000);
+    for (int step = 0; step < 60; ++step) {
+      cluster->GetFabric().SetImpairments(0, {.path_mbps = step % 2 == 0 ? 3U : 10U});
+      cluster->RunFor(50ms);
+      named_count +=
+          GetHost(0).GetMetrics().egress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath);
+    }
   }
-  EXPECT_GT(named_count, 30);
+  EXPECT_GT(named_count, 36 * kSeedCount);
 }
 
 TEST_F(CapacityTest, QueueOfCrossTrafficIsNotTakenForTheBaseRoundTrip) {

@@ -148,6 +148,9 @@ void RetryLimiter::Serve(HostId peer, Window& window) {
 void RetryLimiter::SendPing(HostId peer, Window& window) {
   if (window.ping_count == 0) {
     window.round_time = services_.now;
+    if (window.backoff_start_time == kNever ||
+        services_.now > window.ping_time + 2 * GetMaxPingInterval())
+      window.backoff_start_time = services_.now;
   } else {
     window.round_size = kMinRoundSize;
     window.credit = std::min(window.credit, kMinRoundSize - 1) / 2;
@@ -159,9 +162,9 @@ void RetryLimiter::SendPing(HostId peer, Window& window) {
   window.urgent_ping_time =
       services_.now + DrawBackoff(peer, /*is_urgent=*/true, window.ping_count);
   window.jitter = std::chrono::duration<float>(services_.AddJitter(1s)).count();
-  // The silence about doubles from one Ping to the next.
+  // The interval about doubles from one Ping to the next. A late Pong does not reset it.
   const Duration interval =
-      std::max(std::min(2 * (services_.now - window.round_time), GetMaxPingInterval()),
+      std::max(std::min(2 * (services_.now - window.backoff_start_time), GetMaxPingInterval()),
                ComputeBackoff(peer, /*is_urgent=*/false, 1));
   window.background_ping_time = services_.now + Scale(interval, window.jitter);
   transmitter_.PostProbe(peer, peers_.MakePing(peer));
@@ -175,6 +178,7 @@ void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
   RecordLag(peer, window, rtt);
   window.is_late = rtt > transmitter_.GetRtt().GetRetransmissionTimeout();
   window.is_silent = false;
+  if (peers_.GetQueueDelay(peer) == 0s) window.backoff_start_time = kNever;
   if (std::exchange(window.ping_count, 0) > 0) {
     if (window.credit == 0) window.round_size = std::min(2 * window.round_size, kMaxRoundSize);
     if (window.is_late) window.round_size = kMinRoundSize;
@@ -189,7 +193,8 @@ void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
 
 void RetryLimiter::HandleReturn(HostId peer) {
   const auto found = windows_.find(peer);
-  if (found == windows_.end() || found->second->ping_count == 0) return;
+  if (found == windows_.end() || found->second->ping_count == 0 || peers_.GetQueueDelay(peer) > 0s)
+    return;
   Window& window = *found->second;
   window.background_ping_time = std::min(
       window.background_ping_time, window.ping_time + ComputeBackoff(peer, /*is_urgent=*/false, 1));

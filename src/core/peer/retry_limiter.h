@@ -55,6 +55,7 @@ class RetryLimiter {
     int credit = kMinRoundSize;
     int ping_count = 0;  // Of this round; 0 between rounds.
     Time round_time;
+    Time backoff_start_time = kNever;  // Of the first round since a timely Pong.
     Time ping_time;
     // When the next Ping is due, for an urgent retry and for another.
     Time urgent_ping_time;

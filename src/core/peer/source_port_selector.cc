@@ -43,6 +43,9 @@ Duration SourcePortSelector::GetSearchDelay(HostId peer) const {
                                   peers_.GetRetryLimiter().GetLag(peer) + services_.socket_delay);
 }
 
+// Every host searches for a dead one, and each round has two probes.
+Duration SourcePortSelector::GetMinSearchInterval() const { return 4 * peers_.GetFleetInterval(); }
+
 // A queue explains both silence and losses, and probes would lengthen it.
 bool SourcePortSelector::TryStartRound(HostId peer, bool is_repeated_search) {
   const Time now = services_.now;
@@ -68,9 +71,8 @@ void SourcePortSelector::NoteUnansweredPing(HostId peer, Time ping_time) {
   }
   Test& test = GetTest(peer);
   if (test.timer.IsSet() || services_.now < test.next_search_time) return;
-  // Every host searches for a dead one, and each round has two probes.
-  test.next_search_time = services_.now + std::max(std::min(silence_time, kMaxTestInterval),
-                                                   4 * peers_.GetFleetInterval());
+  test.next_search_time =
+      services_.now + std::max(std::min(silence_time, kMaxTestInterval), GetMinSearchInterval());
   if (test.symptom != Symptom::kSilence) StartTest(test, Symptom::kSilence);
   RunSearchRound(peer, test);
 }
@@ -92,7 +94,9 @@ void SourcePortSelector::NotePong(HostId peer) {
   const auto found = tests_.find(peer);
   if (found == tests_.end()) return;
   Test& test = found->second;
-  test.next_search_time = Time::min();
+  // A late Pong explains the silence, so the next one starts no search for some time.
+  test.next_search_time =
+      peers_.GetQueueDelay(peer) == 0s ? Time::min() : services_.now + GetMinSearchInterval();
   if (test.symptom == Symptom::kLosses) return;
   test.symptom = Symptom::kNone;
   test.timer.Stop();

@@ -70,6 +70,7 @@ class SourcePortSelector {
   Test& GetTest(HostId peer) { return tests_.try_emplace(peer, *this, peer).first->second; }
   [[nodiscard]] Duration GetRoundInterval() const;
   [[nodiscard]] Duration GetSearchDelay(HostId peer) const;
+  [[nodiscard]] Duration GetMinSearchInterval() const;
   bool TryStartRound(HostId peer, bool is_repeated_search);
   void StartTest(Test& test, Symptom symptom);
   void RunSearchRound(HostId peer, Test& test);
