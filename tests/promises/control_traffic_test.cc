@@ -148,8 +148,10 @@ TEST_F(ControlTrafficTest, SharedNetworkReturnsToIdleAfterAShuffle) {
       if (sender != receiver) options.flows.push_back({options.flows.size(), receiver, sender});
     }
   }
-  Launch(0, std::move(options), 100);
-  cluster->RunFor(80s);
+  const Coflow coflow = Launch(0, std::move(options), 100);
+  cluster->RunFor(30s);
+  for (const HostId host : ListHosts()) GetHost(host).Submit(ReleaseRequest{.spec = coflow.spec});
+  cluster->RunFor(50s);
   EXPECT_LT(MeasurePacketRate(10s, std::nullopt), 3500 * 3 / 4);
   for (const HostId host : {0, 2, 3}) EXPECT_TRUE(CanStore(host));
 }

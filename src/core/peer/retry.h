@@ -48,6 +48,8 @@ class Retry {
   void Stop();
   [[nodiscard]] Urgency GetUrgency() const { return urgency_; }
   [[nodiscard]] bool IsRunning() const { return timer_.IsSet() || wait_sequence_ != 0; }
+  // Whether a call is due, and waits for the peer.
+  [[nodiscard]] bool IsWaiting() const { return wait_sequence_ != 0; }
   // The calls since the start.
   [[nodiscard]] int GetAttemptCount() const { return attempt_count_; }
 

@@ -46,6 +46,15 @@ Duration RetryLimiter::GetLag(HostId peer) const {
   return found == windows_.end() ? lag : std::max(lag, found->second->lag.Get(services_.now));
 }
 
+Duration RetryLimiter::GetAddedBackoff(HostId peer) const {
+  const auto found = windows_.find(peer);
+  if (found == windows_.end()) return 0s;
+  const Window& window = *found->second;
+  const Duration interval = std::max(window.interval, peers_.GetQueuePingInterval(peer));
+  if (services_.now >= window.ping_time + 2 * interval) return 0s;
+  return std::max<Duration>(interval - kMaxBackgroundBackoff, 0s);
+}
+
 Duration RetryLimiter::GetLagAllowance(HostId peer, bool is_urgent) const {
   return std::min(2 * GetLag(peer), is_urgent ? kMaxUrgentBackoff : kMaxBackgroundBackoff);
 }
@@ -163,10 +172,10 @@ void RetryLimiter::SendPing(HostId peer, Window& window) {
       services_.now + DrawBackoff(peer, /*is_urgent=*/true, window.ping_count);
   window.jitter = std::chrono::duration<float>(services_.AddJitter(1s)).count();
   // The interval about doubles from one Ping to the next. A late Pong does not reset it.
-  const Duration interval =
+  window.interval =
       std::max(std::min(2 * (services_.now - window.backoff_start_time), GetMaxPingInterval()),
                ComputeBackoff(peer, /*is_urgent=*/false, 1));
-  window.background_ping_time = services_.now + Scale(interval, window.jitter);
+  window.background_ping_time = services_.now + Scale(window.interval, window.jitter);
   transmitter_.PostProbe(peer, peers_.MakePing(peer));
 }
 
@@ -193,8 +202,7 @@ void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
 
 void RetryLimiter::HandleReturn(HostId peer) {
   const auto found = windows_.find(peer);
-  if (found == windows_.end() || found->second->ping_count == 0 || peers_.GetQueueDelay(peer) > 0s)
-    return;
+  if (found == windows_.end() || found->second->ping_count == 0) return;
   Window& window = *found->second;
   window.background_ping_time = std::min(
       window.background_ping_time, window.ping_time + ComputeBackoff(peer, /*is_urgent=*/false, 1));

@@ -30,6 +30,8 @@ class RetryLimiter {
   [[nodiscard]] bool IsCongested(HostId peer) const;
   // The largest recent delay of a Pong from `peer`, or the usual one of other peers.
   [[nodiscard]] Duration GetLag(HostId peer) const;
+  // By how much the interval between the background Pings to `peer` exceeds a second.
+  [[nodiscard]] Duration GetAddedBackoff(HostId peer) const;
 
  private:
   friend class Retry;
@@ -60,7 +62,8 @@ class RetryLimiter {
     // When the next Ping is due, for an urgent retry and for another.
     Time urgent_ping_time;
     Time background_ping_time;
-    float jitter = 1;  // Scales the intervals that exceed an urgent backoff.
+    Duration interval{};  // After the last Ping, for a retry that is not urgent.
+    float jitter = 1;     // Scales the intervals that exceed an urgent backoff.
     size_t background_credit = 0;
     Time background_time;  // Of the next refill.
     bool is_late = false;

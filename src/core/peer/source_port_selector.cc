@@ -29,7 +29,7 @@ constexpr Duration kMaxTestInterval = 4s;
 // The rounds that a host starts with all peers together. A test that finds a better port shows that
 // paths have failed, and pays for several more.
 constexpr double kMaxRoundTokenCount = 128;
-constexpr Duration kRoundTokenInterval = 250ms;
+constexpr Duration kRoundTokenInterval = 1s;
 constexpr double kRoundTokensPerChange = 64;
 
 }  // namespace

@@ -364,14 +364,20 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
       membership.IsRemoved(flow.GetReceiver())) {
     return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
   }
-  if (services_.now >= std::min(GetResultDeadline(), GetResultLimit(flow.progress_time)))
+  // The result of a complete coflow is certain to come, so a backoff must not use up its time.
+  const Duration poll_time =
+      outcome_.IsSuccess()
+          ? 2 * sender_.ports_.GetPeers().GetRetryLimiter().GetAddedBackoff(flow.GetReceiver())
+          : 0s;
+  if (services_.now >=
+      std::min(GetResultDeadline(), GetResultLimit(flow.progress_time)) + poll_time)
     return RemoveFlow(flow, MakeOverdueError(flow), /*keeps_copy=*/true);
   if (flow.state == SendState::kQueued
           ? IsOver()
           : flow.receiver_boot_id != sender_.ports_.GetPeers().GetBootId(flow.GetReceiver())) {
     OfferAgainSoon(flow);
   } else if (flow.state == SendState::kAcknowledged && outcome_.IsSuccess() &&
-             flow.retry.GetAttemptCount() == 0) {
+             flow.retry.GetAttemptCount() == 0 && !flow.retry.IsWaiting()) {
     flow.retry.AwaitAnswer(flow.GetReceiver(), services_.AddJitter(kBulkTimeout),
                            Urgency::kBackground);
   }
