@@ -122,7 +122,10 @@ struct Node::Impl {
     while (true) {
       while (transmitter.TakeLoopback(loopback_datagram)) {
         has_delivered = true;
+        // A local frame has waited in no socket. The ports still need the last datagram's delay.
+        const Duration socket_delay = std::exchange(services.socket_delay, {});
         HandleFrames({services.options.host, services.options.boot_id}, loopback_datagram);
+        services.socket_delay = socket_delay;
       }
       if (!ShouldPollStored() || !stored->PropagateChanges()) return has_delivered;
       has_delivered = true;

@@ -97,8 +97,9 @@ uint16_t UdpSocket::SharePort(int descriptor) const {
   return address.GetPort();
 }
 
+// The first one binds without SO_REUSEPORT, so that it fails if another node has the port.
 Result<> UdpSocket::AddReceiveSocket() {
-  return OpenSocket(address_.GetPort(), {{SOL_SOCKET, SO_REUSEPORT, 1},
+  return OpenSocket(address_.GetPort(), {{SOL_SOCKET, SO_REUSEPORT, !receive_sockets_.empty()},
                                          {SOL_SOCKET, SO_RCVBUF, buffer_bytes_},
                                          {SOL_SOCKET, SO_TIMESTAMPNS, 1},
                                          {IPPROTO_IP, IP_RECVTOS, 1},
@@ -125,21 +126,20 @@ Result<> UdpSocket::SetPartitioned(bool is_partitioned) {
 }
 
 Result<> UdpSocket::Configure(const LinkOptions& options, size_t partition_count) {
-  // Without SO_REUSEPORT, so that it fails if another node has the port.
-  const Result<int> exclusive = OpenSocket(address_.GetPort(), {});
-  if (!exclusive) return tl::unexpected(exclusive.error());
-  send_sockets_[0].port = SharePort(*exclusive);
-  address_ = address_.WithPort(send_sockets_[0].port);
   Result<> result = AddReceiveSocket();
-  close(*exclusive);
-  // A closed socket's index goes to the last one, so those that can be replaced must come last.
+  if (!result) return result;
+  send_sockets_[0].port = SharePort(GetDescriptor());
+  address_ = address_.WithPort(send_sockets_[0].port);
+  // A closed socket's index goes to the last one, whenever a child process has closed it too. So
+  // those that can be replaced must come last.
   while (result && GetPartitionCount() < partition_count) result = AddReceiveSocket();
+  if (result) result = ReplaceSendSocket(0);
+  // The kernel accepts a program only once a second socket has formed the port's group.
   if (result) result = SetPartitioned(false);
   if (!result) return result;
   receive_capacity_ = ComputeReceiveCapacity(ReadReceiveBufferSize(), options.mtu);
-  return ReplaceSendSocket(0).map([&] {
-    supports_segmentation_ = calls_.SetOption(GetSendDescriptor(0), SOL_UDP, UDP_SEGMENT, 0) == 0;
-  });
+  supports_segmentation_ = calls_.SetOption(GetSendDescriptor(0), SOL_UDP, UDP_SEGMENT, 0) == 0;
+  return {};
 }
 
 Result<> UdpSocket::ReplaceSendSocket(uint8_t port_index) {

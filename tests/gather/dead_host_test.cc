@@ -57,5 +57,22 @@ TEST_F(DeadHostTest, AsksAgainAfterLateBytesHaveCancelledARetry) {
   ExpectComplete(seen);
 }
 
+// K1805
+TEST_F(DeadHostTest, CallsToADeadHostLeaveTheRetriesToLiveOnes) {
+  Start({.host_count = 4, .fabric = {.link_mbps = 10'000}});
+  for (int count = 0; count < 20; ++count) RunGather({.timeout = 150ms, .shards = MakeShards(3)});
+  cluster->GetHost(1).Kill();
+  for (int count = 0; count < 100; ++count) {
+    Launch({.timeout = 1s, .shards = {{1}}});
+    cluster->RunFor(100ms);
+  }
+  bool has_dropped = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.destination != 2 || std::exchange(has_dropped, true);
+  });
+  ExpectComplete(Launch({.timeout = 150ms, .shards = {{2}, {3}}}));
+  EXPECT_TRUE(has_dropped);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -143,7 +143,10 @@ TEST_F(FailoverTest, CallsThatLeftAStalledReplicaReturnAfterItsRestart) {
   handler = [&](HostId host, const ServiceCall& call) {
     return Answer{MakeReply(call), host == stalled_host ? 1h : 20ms};
   };
-  Observation& seen = Launch({.timeout = 40s, .shards = std::vector<ReplicaList>(400, {1, 2})});
+  Observation& seen =
+      Launch({.timeout = 40s,
+              .shards = std::vector<ReplicaList>(400, {1, 2}),
+              .preferences = std::vector<ReplicaPreference>(400, {.given_replicas = 1})});
   for (const HostId host : {1, 2}) {
     cluster->RunFor(500ms);
     stalled_host = host;

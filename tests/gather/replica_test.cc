@@ -100,5 +100,28 @@ TEST_F(GatherTest, CutOffLeadSendsFewRetriesAndResumesAfterTheHeal) {
   EXPECT_LT(seen.update_delays.back(), 600ms);
 }
 
+// K1871
+TEST_F(GatherTest, ShardsWithTheSameReplicasAreSpreadOverThem) {
+  Start({.host_count = 4});
+  ExpectComplete(Launch({.timeout = 1s, .shards = std::vector(12, ReplicaList{1, 2, 3})}));
+  for (const HostId host : {1, 2, 3})
+    EXPECT_EQ(std::ranges::count(calls, host, &ReceivedCall::host), 4) << host;
+}
+
+// K1872
+TEST_F(GatherTest, LaterPhasesDoNotTakeTheTurnsOfFirstPhases) {
+  Start({.host_count = 3});
+  for (int query = 0; query < 10; ++query) {
+    ExpectComplete(Launch({.timeout = 1s, .shards = {{1, 2}}}));
+    const HostId host = calls.back().host;
+    ExpectComplete(
+        Launch({.timeout = 1s,
+                .shards = {{1, 2}},
+                .preferences = {{.given_replicas = static_cast<ReplicaSet>(1 << (host - 1))}}}));
+    EXPECT_EQ(calls.back().host, host);
+  }
+  EXPECT_EQ(std::ranges::count(calls, 1, &ReceivedCall::host), 10);
+}
+
 }  // namespace
 }  // namespace coflow

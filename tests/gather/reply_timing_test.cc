@@ -89,5 +89,17 @@ TEST_F(ReplyTimingTest, AClientOf060GetsNone) {
   EXPECT_EQ(timing.request_delay, std::nullopt);
 }
 
+// K1791
+TEST_F(ReplyTimingTest, ACallToTheOwnHostHasNoSocketDelay) {
+  Start({.host_count = 2});
+  cluster->GetHost(0).Pause();
+  Launch({.timeout = 1s, .shards = {{0}}}, /*caller_host=*/1);
+  cluster->RunFor(500ms);
+  cluster->GetHost(1).Kill();
+  cluster->GetHost(0).Resume();
+  cluster->RunFor(10ms);
+  EXPECT_LT(GetLastTiming(LaunchTimedGather({{0}}), 0).host_delay, 1ms);
+}
+
 }  // namespace
 }  // namespace coflow

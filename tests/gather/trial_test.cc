@@ -54,8 +54,9 @@ TEST_P(TrialWidthTest, SlowZoneIsAvoidedAlthoughNoHedgeCanFinish) {
   EXPECT_EQ(CountMisses(request, 5s), 0);
   slow_time = 6s;
   calls.clear();
-  // Nothing shows the fault until its first calls expire.
-  EXPECT_LE(CountMisses(request, 3s), 5);
+  // Nothing shows the fault until its first calls expire. A third of the gathers of one shard have
+  // a call in that zone, and so have all that spread their shards over the replicas.
+  EXPECT_LE(CountMisses(request, 3s), GetParam() == 1 ? 5 : 15);
   EXPECT_EQ(CountMisses(request, 27s), 0);
   EXPECT_LE(calls.size(), 1.1 * 150 * GetParam());
   slow_time = 1800ms;

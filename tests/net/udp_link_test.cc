@@ -1,4 +1,5 @@
 #include <netinet/udp.h>
+#include <poll.h>
 
 #include <map>
 #include <set>
@@ -395,6 +396,26 @@ TEST(BusyLinkTest, HandOffsKeepOrderAndLoseNothing) {
     std::this_thread::sleep_for(std::chrono::milliseconds(80));
   }
   EXPECT_EQ(receiver.sequences, MakeSequence(next_sequence));
+}
+
+// K1851. A child process holds every descriptor until its exec.
+TEST(UdpSocketStartTest, ReceivesAlthoughAChildHeldItsDescriptorsDuringTheStart) {
+  struct DuplicatingCalls : SocketCalls {
+    int SetOption(int descriptor, int level, int name, int value) override {
+      duplicates.push_back(dup(descriptor));
+      return SocketCalls::SetOption(descriptor, level, name, value);
+    }
+    std::vector<int> duplicates;
+  } calls;
+  const auto receiver =
+      UdpSocket::Open({.bind_address = {INADDR_LOOPBACK, 0}, .socket_calls = &calls}).value();
+  for (const int descriptor : calls.duplicates) close(descriptor);
+  const SocketAddress address = receiver->GetBoundAddress();
+  const int sender = socket(address.GetFamily(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  ASSERT_EQ(sendto(sender, "x", 1, 0, address.GetSockaddr(), address.GetSize()), 1);
+  close(sender);
+  pollfd request{.fd = receiver->GetDescriptor(), .events = POLLIN};
+  EXPECT_EQ(poll(&request, 1, /*timeout=*/10'000), 1);
 }
 
 }  // namespace

@@ -27,7 +27,11 @@ class HostProber {
   }
   // Whether `host` has left a Ping unanswered.
   [[nodiscard]] bool IsAwaited(HostId host);
-  // The same, or if it has shut down or has never been heard.
+  // The same for so long that no single loss explains it.
+  [[nodiscard]] bool IsUnresponsive(HostId host) {
+    return IsAwaited(host) && services_.now >= probes_.at(host).start_time + 100ms;
+  }
+  // The same as IsAwaited, or if it has shut down or has never been heard.
   [[nodiscard]] bool IsSilent(HostId host);
   // Absent unless the last Pong of `host` was late. Call IsAwaited first.
   [[nodiscard]] std::optional<Outlier> FindLateness(HostId host) const;

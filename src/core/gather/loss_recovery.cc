@@ -54,6 +54,13 @@ RetryReason LossRecovery::GetRetryReason(const Shard& shard,
                                                                                        : kSilence;
 }
 
+// Only a retry to a live host can prove a loss, and so refill the budget. So one to a host that
+// ignores Pings too is a guess, for which only proven losses provide tokens.
+bool LossRecovery::TryTakeToken(const Shard& shard, RetryReason reason) {
+  return model_.retry_budget.TryTakeToken(
+      model_.prober.IsUnresponsive(shard.host) ? RetryReason::kGuess : reason);
+}
+
 // The hosts of the group are as likely to be fast as any other, so this needs no token. It is
 // limited by the responses of other groups, which show that the lead's own path works.
 bool LossRecovery::TryBypassRelay(Shard& shard) {
@@ -81,7 +88,7 @@ Time LossRecovery::CheckShards() {
     const Time retry_time = ComputeRetryTime(shard, timeouts);
     if (retry_time > now) {
       next_time = std::min(next_time, retry_time);
-    } else if (model_.retry_budget.TryTakeToken(GetRetryReason(shard, timeouts))) {
+    } else if (TryTakeToken(shard, GetRetryReason(shard, timeouts))) {
       Retry(shard);
     } else {
       lacks_tokens_ = true;
@@ -113,8 +120,8 @@ void LossRecovery::RunRound(std::vector<Shard*>& shards) {
     });
     Shard& shard = **next;
     shards.erase(next);
-    if (model_.retry_budget.TryTakeToken(shard.IsKnownToRun() ? RetryReason::kLastCall
-                                                              : RetryReason::kLongSilence) ||
+    if (TryTakeToken(shard,
+                     shard.IsKnownToRun() ? RetryReason::kLastCall : RetryReason::kLongSilence) ||
         services_.now >= shard.GetDueTime({}) + kOverdraftDelay) {
       Retry(shard);
     }

@@ -43,6 +43,7 @@ class LossRecovery {
   [[nodiscard]] RetryReason GetRetryReason(const Shard& shard,
                                            const ResponseTimeouts& timeouts) const;
   // Returns true if it has asked the shard directly, because its relay is silent.
+  bool TryTakeToken(const Shard& shard, RetryReason reason);
   bool TryBypassRelay(Shard& shard);
   void RunRound(std::vector<Shard*>& shards);
   void Retry(Shard& shard);

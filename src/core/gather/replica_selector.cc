@@ -14,11 +14,12 @@ double GetLeastShare(Duration delay) { return 1.0ns / delay; }
 
 }  // namespace
 
-uint32_t ReplicaSelector::TakeOffset(ServiceKey service, const ReplicaList& first_shard) {
-  // Callers that alternate between sets of shards have a counter for each. Counters, and leads,
-  // start at different turns.
+uint32_t ReplicaSelector::TakeOffset(ServiceKey service, const ReplicaList& first_shard,
+                                     bool has_given_hosts) {
+  // Callers that alternate between sets of shards have a counter for each, and so have the later
+  // phases of a query. Counters, and leads, start at different turns.
   const uint64_t hash = service + ComputeChecksum(std::as_bytes(std::span(first_shard)));
-  std::optional<uint32_t>& turn = next_turns_[hash % next_turns_.size()];
+  std::optional<uint32_t>& turn = next_turns_[(hash + has_given_hosts) % next_turns_.size()];
   if (!turn) turn = services_.options.host + used_counter_count_++;
   return (*turn)++;
 }

@@ -37,7 +37,7 @@ class ReplicaSelector {
 
   // The replica index, modulo the replica count, at which the shards of a new gather start. One
   // offset for all keeps shards with shifted replica lists on different hosts.
-  uint32_t TakeOffset(ServiceKey service, const ReplicaList& first_shard);
+  uint32_t TakeOffset(ServiceKey service, const ReplicaList& first_shard, bool has_given_hosts);
   // The index of the replica to use, starting from `offset`; absent if all are in `excluded`.
   std::optional<uint8_t> Select(const SelectionTerms& terms, const ReplicaList& replicas,
                                 uint32_t offset, ReplicaSet excluded);

@@ -87,7 +87,9 @@ ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> rep
     : terms_(terms),
       replicas_(std::move(replicas)),
       preferences_(std::move(preferences)),
-      replica_offset_(selector.TakeOffset(terms.service, replicas_.front())),
+      replica_offset_(selector.TakeOffset(
+          terms.service, replicas_.front(),
+          std::ranges::any_of(preferences_, &ReplicaPreference::given_replicas))),
       selector_(selector),
       ingress_(ingress),
       shards_(replicas_.size()) {
@@ -100,10 +102,35 @@ ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> rep
     for (const HostId host : hosts) balance += IsAvoided(host) ? 1 : -1;
   }
   terms_.are_most_avoided = balance > 0;
+  has_replicas_ =
+      std::ranges::any_of(replicas_, [](const auto& hosts) { return hosts.size() > 1; });
+  if (has_replicas_) SpreadShards();
   for (size_t index = 0; index < shards_.size(); ++index) {
     shards_[index].index = index;
-    has_replicas_ |= replicas_[index].size() > 1;
     SwitchReplica(shards_[index], 0);
+  }
+}
+
+// Each shard starts at the candidate that the earlier shards use least, or among equals at the one
+// whose turn it is.
+void ShardTable::SpreadShards() {
+  absl::flat_hash_map<HostId, uint32_t> shard_counts(shards_.size());
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    shard.index = index;
+    const auto [given, zone] = preferences_.empty() ? ReplicaPreference{} : preferences_[index];
+    const ReplicaSet preferred = given != 0 ? given : terms_.prefers_own_zone ? zone : 0;
+    const ReplicaList hosts = preferred != 0 ? ListReplicas(shard, preferred) : replicas_[index];
+    const auto get_count = [&](uint8_t shift) -> uint32_t& {
+      return shard_counts[hosts[(replica_offset_ + shift) % hosts.size()]];
+    };
+    uint32_t min_count = get_count(0);
+    for (uint8_t shift = 1; min_count > 0 && shift < hosts.size(); ++shift) {
+      if (get_count(shift) >= min_count) continue;
+      min_count = get_count(shift);
+      shard.offset_shift = shift;
+    }
+    ++get_count(shard.offset_shift);
   }
 }
 
@@ -155,15 +182,15 @@ void ShardTable::SetState(Shard& shard, ShardState state) {
 
 std::optional<HostId> ShardTable::AddReplica(Shard& shard, ReplicaSet excluded) {
   const ReplicaList& replicas = replicas_[shard.index];
+  const uint32_t offset = replica_offset_ + shard.offset_shift;
   std::optional<uint8_t> index;
   if (!preferences_.empty()) {
     const auto [given, zone] = preferences_[shard.index];
-    if (given != 0)
-      index = selector_.SelectPreferred(terms_, replicas, replica_offset_, given & ~excluded);
+    if (given != 0) index = selector_.SelectPreferred(terms_, replicas, offset, given & ~excluded);
     if (!index && terms_.prefers_own_zone)
-      index = selector_.SelectPreferred(terms_, replicas, replica_offset_, zone & ~excluded);
+      index = selector_.SelectPreferred(terms_, replicas, offset, zone & ~excluded);
   }
-  if (!index) index = selector_.Select(terms_, replicas, replica_offset_, excluded);
+  if (!index) index = selector_.Select(terms_, replicas, offset, excluded);
   if (!index) return std::nullopt;
   shard.chosen_replicas |= 1 << *index;
   return replicas[*index];

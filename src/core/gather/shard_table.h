@@ -88,6 +88,7 @@ struct Shard {
   bool is_transfer_slow = false;   // Another replica's reply may replace the arriving one.
   bool is_dropped = false;         // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
+  uint8_t offset_shift = 0;      // Added to the replica offset of its gather.
   uint8_t replaced_count = 0;    // Of the failed replicas that have given their index to new ones.
   bool has_second_pass = false;  // Replicas that had failed have been asked again.
   bool is_relayed = false;       // The first grant went through another host.
@@ -217,6 +218,7 @@ class ShardTable {
   }
 
  private:
+  void SpreadShards();
   // Gives the index of a replica that has failed the call to `host`, if there is one.
   void ReplaceFailedReplica(Shard& shard, HostId host);
   void UpdateZoneRoundTrip(Shard& shard, std::optional<Duration> sample);

@@ -379,9 +379,11 @@ void InboundTransfer::HandleTimeout() {
     sample_.reset();
   }
   const bool is_stalled = state_ == InboundTransferState::kStalled;
-  if (now < loss_time) {
-    if (is_stalled) return retry_.AwaitAnswer(sender_, loss_time - now, GetRetryUrgency());
-    return retry_.Start(sender_, std::min(stall_time, loss_time) - now, GetRetryUrgency());
+  // The bytes may be waiting in this host's socket.
+  if (const Time read_time = GetServices().GetReadTime(); read_time < loss_time) {
+    if (is_stalled) return retry_.AwaitAnswer(sender_, loss_time - read_time, GetRetryUrgency());
+    return retry_.Start(sender_, std::min(stall_time - now, loss_time - read_time),
+                        GetRetryUrgency());
   }
   if (group_.IsScheduled()) ++GetServices().metrics.resend_requests_sent;
   if (has_later_bytes || probe_ == Probe::kAnswered || !group_.IsScheduled()) {
