@@ -34,20 +34,23 @@ auto MakeUnknownVersionError(const ServiceEntry* service, const GatherRequest& r
       known.empty() ? "it has no registration with shard ids" : "its versions are " + known);
 }
 
+bool RunsUnversioned(const Directory& directory, const ServiceEntry& service) {
+  const auto found = service.versions.find("");
+  return found != service.versions.end() && HasUnsuspectedHost(directory, found->second);
+}
+
 // A version that only suspected hosts have does not count beside running unversioned registrations.
 bool HasVersions(const Directory& directory, const ServiceEntry* service) {
-  if (service == nullptr) return false;
-  const auto unversioned = service->versions.find("");
-  return std::ranges::any_of(service->versions, [&](const auto& entry) {
-    return IsNamedVersion(entry.first) &&
-           (unversioned == service->versions.end() || HasUnsuspectedHost(directory, entry.second) ||
-            !HasUnsuspectedHost(directory, unversioned->second));
-  });
+  return service != nullptr && std::ranges::any_of(service->versions, [&](const auto& entry) {
+           return IsNamedVersion(entry.first) && (HasUnsuspectedHost(directory, entry.second) ||
+                                                  !RunsUnversioned(directory, *service));
+         });
 }
 
 // The version that the caller or the tree demands. Absent if a gather by id may draw one, or if the
 // hosts of a gather by host decide.
-std::optional<std::string> FindRequiredVersion(const ServiceEntry* service, ServiceKey key,
+std::optional<std::string> FindRequiredVersion(const Directory& directory,
+                                               const ServiceEntry* service, ServiceKey key,
                                                const GatherRequest& request,
                                                const TreeVersion& tree, bool has_versions) {
   const std::string& version = tree.GetVersion();
@@ -69,7 +72,7 @@ std::optional<std::string> FindRequiredVersion(const ServiceEntry* service, Serv
   }
   const bool may_draw = binding == VersionBinding::kNone && request.IsById() &&
                         service != nullptr &&
-                        !(tree.PrefersUnversioned() && service->versions.contains(""));
+                        !(tree.PrefersUnversioned() && RunsUnversioned(directory, *service));
   return may_draw ? std::nullopt : std::optional<std::string>("");
 }
 
@@ -102,7 +105,7 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
     if (auto tracked = CheckTracked(request); !tracked) return tl::unexpected(tracked.error());
   }
   std::optional<std::string> version = request.served_version;
-  if (!version) version = FindRequiredVersion(service, key, request, tree, has_versions);
+  if (!version) version = FindRequiredVersion(directory, service, key, request, tree, has_versions);
   bool is_provisional = false;
   if (!version) {
     if (!request.IsById()) return VersionChoice{};
