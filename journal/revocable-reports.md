@@ -46,3 +46,4 @@ A `Send` whose receiver has no result 10 s after the success now fails with `out
 | After a restart, a missed coflow gives `outcome_unknown` for flows on the receiver's disk | Nothing shows that they were not released, and no `Send` has succeeded. The manual now says so |
 | After a partition, a bulk coflow missed 0.7 s before its deadline | By design: a lead whose receivers are not all synced gives up one commit latency early, at most an eighth of the timeout |
 | A `Send` to a receiver without a quorum had not ended after 235 s | Reproduced, and fixed by the limit above. `OverdueSendTest.SendToAReceiverWithoutAQuorumEndsAndSucceedsLater` |
+| With the mix `mistakes`, late coflows did not finish after the faults | Seed 77001 left 23 running. Each had a flow whose last `Send` had failed, in 20 of them with `invalid_argument` from the wrong cluster file, and the load had not repeated it |
