@@ -1,6 +1,6 @@
 # K1903: Above 256 hosts, many hosts have no witness in a small third zone, and lose their quorum with one zone
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the core.
@@ -10,10 +10,12 @@ Severity: other
 **Symptom** Two zones have 191 hosts each, and a third has two, as a tie-breaker. With every repair gauge at 0, 10 or 11 hosts of zone 0 have two witnesses in zone 1. 35 s after zone 1 has stopped, none of eight such hosts
 completes a coflow or delivers an acknowledged flow. Their errors are `unavailable`, and name `coflow recover`. With 20 hosts in the third zone, no host is affected.
 
-**Cause** `CandidateOrder` spreads only the first `kSpreadWindowSize` (256) hosts of an owner's hash order (`src/core/replication/candidate_order.cc`). An owner whose window has no host of the third zone puts two witnesses,
-and most voters, in one zone. A comment there says that a zone with under 1% of the hosts may be missed, but the manual does not, and `doctor` checks nothing about zones. By that rule, a share of (1 − 256/N)^k of the owners misses a zone of k hosts:
+**Cause** `CandidateOrder` spread only the first `kSpreadWindowSize` (256) hosts of an owner's hash order (`src/core/replication/candidate_order.cc`). An owner whose window has no host of the third zone puts two witnesses,
+and most voters, in one zone. A share of (1 − 256/N)^k of the owners missed a zone of k hosts:
 with 2,000 hosts, 66% for three, and 6% for 20.
 
-**Fix** Add to the window the first hosts, in the owner's order, of each zone that it lacks. Have `doctor` and a gauge show a set that depends on one zone.
+**Fix** With at least three zones, the window continues with the hosts of each zone that has fewer than five in it, until three zones have five. `doctor` still checks nothing about zones.
 
-**Tests** `tests/reproductions/fleet/small_third_zone_gets_no_witness.py`: broken in 3 of 3 runs; the control held in 2 of 2. It runs 384 daemons, for 90 s on three CPUs.
+**Cost** The hosts of a small third zone are witnesses of every other host, as they already were in a cluster of up to 256. With fewer than five of them, each order reads the whole cluster file's ids once.
+
+**Tests** `CandidateOrderTest.EveryOwnerHasAWitnessInASmallThirdZone`, `fleet/small_third_zone_gets_no_witness`.

@@ -52,6 +52,16 @@ TEST(CandidateOrderTest, VisitsEveryOtherMemberOnceInTheOrderOfItsRank) {
   }
 }
 
+TEST(CandidateOrderTest, EveryOwnerHasAWitnessInASmallThirdZone) {
+  const auto get_zone = [](size_t host) { return host < 2 ? 2 : host % 2; };
+  const NodeOptions options = MakeOptions(2000, nullptr, get_zone);
+  for (HostId owner = 0; owner < 2000; owner += 37) {
+    const std::vector<HostId> hosts = CandidateOrder(options, owner).ListHosts(kVoterCount);
+    EXPECT_EQ(GetMaxDomainSize(hosts, kWitnessCount, get_zone), 1) << "owner " << owner;
+    EXPECT_EQ(GetMaxDomainSize(hosts, kVoterCount, get_zone), 3) << "owner " << owner;
+  }
+}
+
 TEST(CandidateOrderTest, HostsThatAreAllVotersKeepTheOrderOfTheirIds) {
   EXPECT_THAT(CandidateOrder(MakeOptions(8), 5).ListHosts(SIZE_MAX),
               testing::ElementsAre(6, 7, 0, 1, 2, 3, 4));

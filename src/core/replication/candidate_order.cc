@@ -8,7 +8,8 @@
 namespace coflow {
 namespace {
 
-// The spread hosts are chosen among this many, so a zone with under 1% of the hosts may be missed.
+// The spread hosts are chosen among this many. Later hosts of small zones follow, until
+// kWitnessCount zones each have their share of the registrars.
 constexpr size_t kSpreadWindowSize = 256;
 
 // The most hosts that one rack or zone should have among the first `host_count`.
@@ -82,11 +83,18 @@ CandidateOrder::CandidateOrder(const NodeOptions& options, HostId owner, BaseOrd
       owner_(owner),
       is_hashed_(base == BaseOrder::kHash && options.is_hash_order_enabled &&
                  GetIdCount() > 1 + kVoterCount) {
+  const FailureDomains& domains = membership_->domains;
+  const size_t zone_share = GetDomainLimit(kRegistrarCount);
+  absl::flat_hash_map<ZoneId, size_t> zone_counts;
+  size_t missing_zone_count = domains.GetZoneCount() < kWitnessCount ? 0 : kWitnessCount;
   VisitBaseOrder(1, [&](HostId host) {
-    spread_hosts_.push_back(host);
-    return spread_hosts_.size() < kSpreadWindowSize;
+    const ZoneId zone = missing_zone_count > 0 ? domains.GetZone(host) : kNoZone;
+    const bool adds_share = zone != kNoZone && ++zone_counts[zone] <= zone_share;
+    if (adds_share && zone_counts[zone] == zone_share) --missing_zone_count;
+    if (adds_share || spread_hosts_.size() < kSpreadWindowSize) spread_hosts_.push_back(host);
+    return spread_hosts_.size() < kSpreadWindowSize || missing_zone_count > 0;
   });
-  SpreadHosts(membership_->domains, owner, spread_hosts_, 0, spread_count);
+  SpreadHosts(domains, owner, spread_hosts_, 0, spread_count);
   spread_hosts_.resize(std::min(spread_hosts_.size(), spread_count));
   spread_hosts_.shrink_to_fit();
 }
