@@ -84,7 +84,8 @@ class Inbox:
         """The ports serve `buckets` in this order, interleaved with those of other workers."""
         client, options = get_coflow_client(), self._run.plan.options
         # A request waits for a daemon that is restarting, which create_spec would not.
-        client.find_coflows(coflow_id=0)
+        # With `running_only` it needs no quorum of the host's witnesses.
+        client.find_coflows(coflow_id=0, running_only=True)
         spread = min(options.timeout * _DEADLINE_SPREAD_FRACTION, _MAX_DEADLINE_SPREAD_SECONDS)
         specs = []
         with self._lock:
