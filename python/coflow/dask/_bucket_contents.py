@@ -9,6 +9,8 @@ import threading
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
 
+from distributed.protocol.pickle import dumps
+
 from coflow import FlowReader
 from coflow.dask._frames import DataFrame, Segment, extract_output, join_segments
 from coflow.dask._spool import decode_flows, iterate_segments
@@ -69,7 +71,7 @@ class _SpilledContents:
             for index, offsets in enumerate(self._offsets_by_output):
                 if output_segments := extract_output(batch, index):
                     offsets.append(self._file.tell())
-                    pickle.dump(output_segments, self._file, protocol=5)
+                    self._file.write(dumps(output_segments, protocol=5))
         self._file.flush()
 
     def build_output(self, index: int) -> DataFrame:

@@ -7,11 +7,13 @@ bytes that hold no value.
 import hashlib
 import io
 import pickle
+import types
 from collections.abc import Collection
 from typing import Any
 
 import numpy
 import pandas
+from distributed.protocol.pickle import dumps
 
 from coflow.dask._frames import Array
 
@@ -83,6 +85,11 @@ class _ValueHasher:
         return sorted(keys) if has_total_order else sorted(keys, key=self.hash_value)
 
     def _serialize_value(self, value: Any) -> bytes:
+        # A worker cannot import the classes and functions of the client's script.
+        if isinstance(value, type):
+            return f"class {value.__module__} {value.__qualname__}".encode()
+        if isinstance(value, types.FunctionType):
+            return bytes(dumps(value))
         if isinstance(value, (set, frozenset)):
             return b"set" + self._serialize_value(self._sort_keys(value))
         if type(value) is dict:
@@ -106,4 +113,4 @@ def add_array(digest: Any, array: Array) -> None:
         try:
             digest.update(_ValueHasher().hash_value(array))
         except (RecursionError, ValueError):  # Only references can represent a cycle.
-            digest.update(pickle.dumps(array, protocol=5))
+            digest.update(dumps(array, protocol=5))

@@ -15,6 +15,7 @@ import numpy
 import pandas
 import pyarrow
 from dask.dataframe.methods import concat
+from distributed.protocol.pickle import dumps
 
 from coflow._native import scatter_strings
 from coflow.dask._categories import adopt_category_dtypes
@@ -129,7 +130,7 @@ def split_frame(
     empty_frame = frame.take([])
     if isinstance(frame.index, pandas.MultiIndex):
         empty_frame.index = empty_frame.index.remove_unused_levels()
-    return pickle.dumps(_Template(empty_frame, [values.dtype for values in columns])), segments
+    return dumps(_Template(empty_frame, [values.dtype for values in columns])), segments
 
 
 def _concatenate_segment_arrays(arrays: Sequence[Array]) -> Array:

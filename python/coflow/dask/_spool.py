@@ -16,6 +16,8 @@ import threading
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, Protocol
 
+from distributed.protocol.pickle import dumps
+
 from coflow.dask._digest import add_array
 from coflow.dask._frames import Segment
 
@@ -46,9 +48,12 @@ class _Split:
 
 
 def _pickle_in_parts(value: Any) -> list[Any]:
-    """Returns the pickle, and then the buffers of its arrays."""
+    """Returns the pickle, and then the buffers of its arrays.
+
+    Unlike `pickle`, Dask's `dumps` includes the classes that only the client can import.
+    """
     arrays: list[pickle.PickleBuffer] = []
-    header = pickle.dumps(value, protocol=5, buffer_callback=arrays.append)
+    header = dumps(value, protocol=5, buffer_callback=arrays.append)
     return [header, *(array.raw() for array in arrays)]
 
 

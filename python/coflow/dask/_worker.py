@@ -4,12 +4,12 @@ import asyncio
 import collections
 import concurrent.futures
 import itertools
-import pickle
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 from distributed.core import clean_exception
+from distributed.protocol.pickle import dumps
 
 from coflow.dask._coordinator import (
     DISCARD_OPERATION,
@@ -37,7 +37,7 @@ async def call_remote_function(
     rpc: Callable[..., Any], function: Callable[..., Any], *arguments: Any
 ) -> Any:
     """`rpc` is a worker's `run` or the scheduler's `run_function`."""
-    response = await rpc(function=pickle.dumps(function), args=pickle.dumps(arguments))
+    response = await rpc(function=dumps(function), args=dumps(arguments))
     if response["status"] != "OK":
         raise clean_exception(**response)[1]
     return response["result"]
