@@ -155,6 +155,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [Stopping without a failed query](graceful-stop.md)
 - [A Dask shuffle over coflows](dask-shuffle.md)
 - [Hashing Dask's keys by their values](dask-key-hash.md)
+- [No trust in the partitioning that Dask claims](dask-partitioning.md)
 - [The start of a `coflow` command](cli-start.md)
 - [Monitoring and explanations](monitoring.md)
 - [Timings in each reply](reply-timings.md)

@@ -1,6 +1,6 @@
 # K1910: A Dask group-by after a left join returns each group once for each partition
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients and connectors.
@@ -16,4 +16,6 @@ later than the merge, sees that claim, and aggregates each partition alone.
 The `BlockwiseMerge` of a shuffled join makes a false claim too. With `right_index=True` it claims the name of that index, which can be a column of the left
 side. That gave 28 groups in place of 7, but only after `optimize(fuse=False)`.
 
-**Tests.** `connectors/dask_aggregate_after_broadcast_repeats_groups`: broken in 3 of 3 runs, and its control in 0 of 2.
+**Fix.** No operation of a query that uses coflow trusts such a claim. See [the decision](../dask-partitioning.md), which has the cost.
+
+**Tests.** `test_random_chain_has_the_rows_of_pandas` and `test_query_has_the_rows_of_pandas`. Script: `connectors/dask_aggregate_after_broadcast_repeats_groups`.

@@ -1,6 +1,6 @@
 # K1911: A Dask broadcast join on the name of an index has wrong divisions, so later steps lose rows
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients and connectors.
@@ -13,4 +13,7 @@ mirrored right join, and a later `join` on the index, lose the same rows. P2P an
 names its index, `BlockwiseMerge._divisions` returns the other side's divisions. But pandas gives each merged partition a new index from 0, so a step that
 slices by the divisions drops the rows outside them. Dask's `BroadcastJoin` reports unknown divisions.
 
-**Tests.** `connectors/dask_broadcast_on_index_loses_rows`: broken in 3 of 3 runs, and its control in 0 of 2.
+**Fix.** Each merge of the method has unknown divisions unless pandas keeps the index that they describe. That also covers a side that has one
+partition from the start, and an inner broadcast join of an index with a column, for which Dask's own divisions are wrong.
+
+**Tests.** `test_random_chain_has_the_rows_of_pandas` and `test_query_has_the_rows_of_pandas`. Script: `connectors/dask_broadcast_on_index_loses_rows`.

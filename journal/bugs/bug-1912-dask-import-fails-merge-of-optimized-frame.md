@@ -1,6 +1,6 @@
 # K1912: After `import coflow.dask`, a merge of an optimized frame raises AttributeError, even with P2P
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
@@ -12,4 +12,6 @@ P2P. So does a merge after `shuffle("product").optimize()`, with either method. 
 **Cause.** `is_partitioned` in `python/coflow/dask/_merge.py` reads `shuffle_method` of every `Merge` and `method` of every `ShuffleBase` in the input. The
 lowered nodes `HashJoinP2P`, `P2PShuffle` and `CoflowShuffle` have no such parameter.
 
-**Tests.** `connectors/dask_import_fails_merge_of_optimized_frame`: broken in 3 of 3 runs, and its control in 0 of 2.
+**Fix.** The search reads a method only from a node that has one.
+
+**Tests.** `test_random_chain_has_the_rows_of_pandas` and `test_query_has_the_rows_of_pandas`. Script: `connectors/dask_import_fails_merge_of_optimized_frame`.

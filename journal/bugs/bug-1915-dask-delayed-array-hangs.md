@@ -1,6 +1,6 @@
 # K1915: A delayed function of a shuffled frame's array or bag never runs
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the clients and connectors.
@@ -12,4 +12,6 @@ and `to_bag`, after a merge, `shuffle` or `set_index`. The method "tasks" return
 barrier's key then differs from `ShufflePlan.barrier_key`. `Coordinator.join_run` in `python/coflow/dask/_coordinator.py` finds no barrier, and takes the shuffle for dropped.
 So each split raises `Reschedule`, without a limit.
 
-**Tests.** `connectors/dask_delayed_array_hangs`: broken in 3 of 3 runs, and its control in 0 of 2.
+**Fix.** In a graph with a coflow barrier, only the results get the suffix. The other tasks keep their keys, as those of a DataFrame argument do.
+
+**Tests.** `test_delayed_function_gets_a_collection_of_a_shuffle`. Script: `connectors/dask_delayed_array_hangs`.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import enum
 import hashlib
 import itertools
 import json
@@ -1186,6 +1187,46 @@ def test_array_of_one_output_partition(dask_client):
         array = create_dask_frame()[["row", "key"]].set_index("row").loc[10:20].values
         actual = dask_client.compute(array).result(timeout=60)
     assert actual[:, 0].tolist() == create_frame().sort_values("row").key[10:21].tolist()
+
+
+@pytest.mark.parametrize("convert", ["to_dask_array", "to_bag"])
+def test_delayed_function_gets_a_collection_of_a_shuffle(dask_client, convert):
+    frame = create_dask_frame()[["key", "row"]].shuffle("key", shuffle_method="coflow")
+    row_count = dask.delayed(len)(getattr(frame, convert)())
+    assert dask_client.compute(row_count).result(timeout=120) == ROW_COUNT
+
+
+@pytest.mark.filterwarnings("ignore:Sending large graph")
+@pytest.mark.parametrize("padding_size", [0, 1 << 20], ids=["resident", "spilled"])
+def test_classes_that_the_workers_cannot_import_are_preserved(dask_client, padding_size):
+    Color = enum.Enum("Color", ["RED", "BLUE"])
+
+    @dataclasses.dataclass
+    class Record:
+        color: Color
+        padding: bytes
+
+    class LocalFrame(pandas.DataFrame):
+        @property
+        def _constructor(self):
+            return LocalFrame
+
+    records = [Record(Color(key % 2 + 1), bytes(padding_size)) for key in range(24)]
+    frame = LocalFrame({"key": [0, 1] * 12, "record": records})
+    with dask.config.set({"dataframe.convert-string": False}):
+        shuffled = dask.dataframe.from_pandas(frame, 2).shuffle("key", shuffle_method="coflow")
+    actual = shuffled.compute().sort_index()
+    assert type(actual) is LocalFrame
+    assert actual.record.tolist() == records
+
+
+def test_shuffle_needs_no_quorum_of_witnesses(dask_client, cluster):
+    for host_id in range(HOST_COUNT):
+        cluster.kill_host(host_id)
+    cluster.start_host(0)
+    shuffled = create_dask_frame().shuffle("key", shuffle_method="coflow")
+    future = dask_client.compute(shuffled, workers=["worker0", "worker1"])
+    assert_eq(future.result(timeout=120), create_frame())
 
 
 def test_shuffle_waits_for_a_draining_host(dask_client, cluster, build_directory):

@@ -137,6 +137,12 @@ def test_equal_keys_of_any_dtypes_reach_one_partition_and_others_are_spread() ->
             assert len(compute_outputs([keys[:0], keys[:0]], 1009)) == 0
 
 
+def test_nan_of_arrow_reaches_the_partition_of_nulls() -> None:
+    nans = pandas.arrays.ArrowExtensionArray(pyarrow.array([numpy.nan, -numpy.nan, None]))
+    nulls = pandas.array([None] * 3, "Float64")
+    assert compute_outputs([nans], 1009).tolist() == compute_outputs([nulls], 1009).tolist()
+
+
 @pytest.mark.usefixtures("dask_client")
 def test_merge_of_mixed_objects_has_the_rows_of_pandas() -> None:
     # An outer merge sorts its keys, which pandas cannot do with these.

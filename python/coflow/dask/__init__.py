@@ -8,10 +8,10 @@ from contextlib import AbstractContextManager
 import dask
 
 from coflow.dask import _version  # noqa: F401 (it must run before any import of Dask's internals)
-from coflow.dask._expression import METHOD_KEY, METHOD_NAME, OPTIONS_KEY, register_shuffle_method
+from coflow.dask._expression import METHOD_KEY, OPTIONS_KEY, register_shuffle_method
 from coflow.dask._query_check import register_query_check
 from coflow.dask._sharing_check import register_sharing_check
-from coflow.dask._values import ShuffleOptions
+from coflow.dask._values import METHOD_NAME, ShuffleOptions
 
 __all__ = ["configure_shuffles"]
 

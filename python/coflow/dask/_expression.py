@@ -9,18 +9,20 @@ from typing import Any
 import dask
 import dask._expr
 import dask.bag.core
+from dask._task_spec import convert_legacy_graph
+from dask.core import flatten
 from dask.dataframe.dask_expr._expr import Head, Tail
 from dask.dataframe.dask_expr._reductions import NFirst, NLast
 from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
 from dask.task_spec import Task, TaskRef
 
-from coflow.dask._coordinator import get_barrier_key
+from coflow.dask._coordinator import get_barrier_key, is_barrier_key
 from coflow.dask._hash_shuffle import register_hash_shuffle
 from coflow.dask._merge import register_merge
+from coflow.dask._partitioning import register_partitioning_checks
 from coflow.dask._tasks import receive_partition, split_partition, start_shuffle
-from coflow.dask._values import ShuffleOptions, ShufflePlan
+from coflow.dask._values import METHOD_NAME, ShuffleOptions, ShufflePlan
 
-METHOD_NAME = "coflow"
 METHOD_KEY = "dataframe.shuffle.method"
 OPTIONS_KEY = "coflow.shuffle"
 
@@ -37,6 +39,8 @@ class _BarrierTask(Task):
 
 class CoflowShuffle(SimpleShuffle):
     """Moves each row to the output partition that its `partitioning_index` column names."""
+
+    method = METHOD_NAME
 
     @functools.cached_property
     def _meta(self) -> Any:
@@ -152,6 +156,27 @@ def _patch_optimizer() -> None:
     dask._expr.optimize_until = optimize_until
 
 
+def _patch_key_suffixes() -> None:
+    """`delayed` adds a suffix to each key of an array or a bag, but a plan names its barrier's key.
+
+    In a graph with a barrier, only the results get the suffix.
+    """
+    expression_class = dask._expr.ProhibitReuse
+    build_builtin_graph = expression_class.__dask_graph__
+
+    def build_graph(expression: Any) -> Any:
+        graph = build_builtin_graph(expression)
+        if not any(map(is_barrier_key, graph)):
+            return graph
+        graph = convert_legacy_graph(expression.expr.__dask_graph__())
+        for key in flatten(expression.expr.__dask_keys__()):
+            task = Task(expression._modify_keys(key), expression._identity, TaskRef(key))
+            graph[task.key] = task
+        return graph
+
+    expression_class.__dask_graph__ = expression_class._layer = build_graph
+
+
 def _patch_bag() -> None:
     """A Bag reads the DataFrames' setting, and uses "tasks" in place of P2P."""
     get_builtin_method = dask.bag.core.get_default_shuffle_method
@@ -165,5 +190,7 @@ def register_shuffle_method() -> None:
     _patch_shuffle()
     _patch_optimizer()
     register_hash_shuffle(_is_selected)
-    register_merge(METHOD_NAME, _is_selected)
+    register_merge(_is_selected)
+    register_partitioning_checks(_is_selected)
+    _patch_key_suffixes()
     _patch_bag()

@@ -76,7 +76,10 @@ def _hash_non_null_keys(keys: Array) -> Any:
     if isinstance(keys.dtype, pandas.CategoricalDtype):
         return _hash_keys(keys.categories.array)[keys.codes]
     if keys.dtype.kind in "biuf":
-        return hash_array(numpy.asarray(keys, "float64") + 0.0)
+        values = numpy.asarray(keys, "float64") + 0.0
+        hashes = hash_array(values)
+        hashes[numpy.isnan(values)] = _NULL_HASH  # `isna` is false for a NaN of Arrow.
+        return hashes
     if isinstance(keys, (pandas.arrays.DatetimeArray, pandas.arrays.TimedeltaArray)):
         return hash_array(_count_microseconds(keys.to_numpy(keys.dtype.base)))
     if isinstance(keys, pandas.arrays.ArrowExtensionArray):

@@ -6,9 +6,36 @@ from typing import Any
 
 from dask.dataframe.dask_expr._merge import BlockwiseMerge, BroadcastJoin, HashJoinP2P, Merge
 from dask.dataframe.dask_expr._repartition import Repartition
-from dask.dataframe.dask_expr._shuffle import ShuffleBase
+from dask.dataframe.dask_expr._shuffle import _contains_index_name
 
 from coflow.dask._hash_shuffle import shuffle_by_keys
+from coflow.dask._values import METHOD_NAME
+
+
+class CoflowMerge(BlockwiseMerge):
+    """Merges the partitions of one index, or each partition with a side that has only one."""
+
+    def _divisions(self) -> Any:
+        divisions = super()._divisions()
+        # pandas gives the result a new index if it joins the name of an index with a column.
+        keeps_index = (self.left_index or self.right_index) or (
+            _contains_index_name(self.left._meta, self.left_on)
+            and _contains_index_name(self.right._meta, self.right_on)
+        )
+        return divisions if keeps_index else (None,) * len(divisions)
+
+
+class CoflowBroadcastJoin(BroadcastJoin):
+    shuffle_method = METHOD_NAME
+
+    def _divisions(self) -> Any:
+        divisions = super()._divisions()
+        # If pandas joins an index with a column, the result has the index of that column's side.
+        return divisions if self.left_index and self.right_index else (None,) * len(divisions)
+
+
+def _merge_partitions(merge: Any, left: Any, right: Any) -> Any:
+    return CoflowMerge(left, right, **merge.kwargs, shuffle_method=METHOD_NAME)
 
 
 def _select_levels(merge: Any, frame: Any) -> list[int]:
@@ -21,11 +48,16 @@ def _select_levels(merge: Any, frame: Any) -> list[int]:
     return list(range(len(names)))
 
 
-def _shuffle_input(join: Any, frame: Any, keys: Any, uses_index: bool, method: str) -> Any:
+def _shuffle_input(join: Any, frame: Any, keys: Any, uses_index: bool) -> Any:
     labels = keys if isinstance(keys, list) else [keys]
     keys = _select_levels(join, frame) if uses_index else labels
     return shuffle_by_keys(
-        frame, keys, uses_index, join.npartitions, method=method, original_partitioning_index=labels
+        frame,
+        keys,
+        uses_index,
+        join.npartitions,
+        method=METHOD_NAME,
+        original_partitioning_index=labels,
     )
 
 
@@ -36,12 +68,11 @@ def _avoid_hashed_broadcast(merge: Any) -> Any:
         return merge.substitute_parameters({"broadcast": False})
     single_partition = Repartition(merge.operand(side), new_partitions=1)
     inputs = {"left": merge._bcast_left, "right": merge._bcast_right, side: single_partition}
-    return BlockwiseMerge(inputs["left"], inputs["right"], **merge.kwargs)
+    return _merge_partitions(merge, inputs["left"], inputs["right"])
 
 
-def register_merge(method: str, is_selected: Callable[[str | None], bool]) -> None:
+def register_merge(is_selected: Callable[[str | None], bool]) -> None:
     lower_builtin = Merge._lower
-    is_builtin_partitioned = Merge._on_condition_already_partitioned
     is_builtin_broadcast_join = Merge.is_broadcast_join.func
 
     def substitute_p2p(merge: Any) -> Any:
@@ -50,28 +81,22 @@ def register_merge(method: str, is_selected: Callable[[str | None], bool]) -> No
         return merge.substitute_parameters({"shuffle_method": "p2p"})
 
     def lower_merge(merge: Any) -> Any:
-        # For other methods Dask omits the shuffle of a side that it takes for partitioned by the
-        # key, although that side can have other hashes or have been repartitioned.
         join = lower_builtin(substitute_p2p(merge))
         if isinstance(join, BroadcastJoin) and merge.how != "inner":
             # Dask shuffles the broadcast side with the default method.
             if is_selected(merge.shuffle_method) or is_selected(None):
                 return _avoid_hashed_broadcast(merge)
-        if not (is_selected(merge.shuffle_method) and isinstance(join, HashJoinP2P)):
+        if not is_selected(merge.shuffle_method):
             return join
-        left = _shuffle_input(join, join.left, join.shuffle_left_on, join.left_index, method)
-        right = _shuffle_input(join, join.right, join.shuffle_right_on, join.right_index, method)
-        return BlockwiseMerge(left, right, **merge.kwargs)
-
-    def is_partitioned(merge: Any, frame: Any, keys: Any) -> bool:
-        """Dask's hash of the other side need not match the partitions of a shuffle by `method`."""
-        return is_builtin_partitioned(merge, frame, keys) and not any(
-            is_selected(node.shuffle_method if isinstance(node, Merge) else node.method)
-            for node in frame.find_operations((Merge, ShuffleBase))
-        )
+        if isinstance(join, BroadcastJoin):
+            return CoflowBroadcastJoin(*join.operands)
+        left, right = join.left, join.right
+        if isinstance(join, HashJoinP2P):
+            left = _shuffle_input(join, left, join.shuffle_left_on, join.left_index)
+            right = _shuffle_input(join, right, join.shuffle_right_on, join.right_index)
+        return _merge_partitions(merge, left, right)
 
     Merge._lower = lower_merge
-    Merge._on_condition_already_partitioned = is_partitioned
     # Dask considers a broadcast join only for the methods that it knows.
     Merge.is_broadcast_join = functools.cached_property(
         lambda merge: is_builtin_broadcast_join(substitute_p2p(merge))

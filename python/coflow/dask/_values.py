@@ -6,6 +6,8 @@ from typing import Any
 from coflow._values import check_integer, encode_timeout
 from coflow.dask._categories import Field
 
+METHOD_NAME = "coflow"
+
 
 @dataclasses.dataclass(frozen=True)
 class ShuffleOptions:

@@ -1,0 +1,225 @@
+"""Compares seeded chains of Dask operations with pandas. `make test-dask` runs it.
+
+$COFLOW_CHAIN_SEEDS, such as "100:2000", selects another range of seeds.
+"""
+
+import contextlib
+import os
+import random
+from collections.abc import Callable
+from typing import Any
+
+import dask.dataframe
+import numpy
+import pandas
+import pytest
+from test_dask import dask_client  # noqa: F401
+
+import coflow.dask
+
+SEEDS = range(*map(int, os.environ.get("COFLOW_CHAIN_SEEDS", "0:40").split(":")))
+BATCH_COUNT = 4
+KEY_COUNT = 12
+ROW_COUNT = 60
+KEY_COLUMNS = ["key", "group"]
+KEY_TYPES: list[Callable[[Any], Any]] = [
+    lambda values: values,
+    lambda values: values / 4,
+    lambda values: pandas.array(values, "Int32"),
+    lambda values: pandas.array([f"key{value}" for value in values], "string[pyarrow]"),
+    lambda values: values.astype("M8[D]").astype("M8[ns]"),
+    lambda values: values.astype("M8[D]").astype("M8[s]"),
+    lambda values: values.astype("m8[s]").astype("m8[ns]"),
+]
+
+
+def list_rows(frame: Any) -> list[tuple[str, ...]]:
+    frame = frame[[*KEY_COLUMNS, "value"]].astype({"value": "float64"})
+    return sorted(tuple(map(str, row)) for row in frame.itertuples(index=False))
+
+
+class Chain:
+    """Applies each step to a Dask frame and to a pandas one. No step leaves a null or an index."""
+
+    def __init__(self, seed: int) -> None:
+        self._random = random.Random(seed)
+        self._numpy_random = numpy.random.default_rng(seed)
+        self._convert_keys = {column: self._random.choice(KEY_TYPES) for column in KEY_COLUMNS}
+        self.is_coflow_default = self._random.random() < 0.4
+        self._uses_coflow = self.is_coflow_default
+        self.steps: list[str] = []
+        keys = self._numpy_random.integers(KEY_COUNT, size=(2, ROW_COUNT))
+        self.expected = self._create_table(keys, "value")
+        self.actual = dask.dataframe.from_pandas(self.expected, self._random.choice([3, 4, 5]))
+
+    def add_steps(self) -> None:
+        shuffling_steps = [self._add_shuffle, self._add_group_by, self._add_drop_duplicates]
+        shuffling_steps += [self._add_merge] * 2
+        other_steps = [self._add_repartition, self._add_key_swap, self._add_optimization]
+        for _ in range(self._random.randint(2, 4)):
+            self._random.choice(shuffling_steps)()
+            if self._random.random() < 0.4:
+                self._random.choice(other_steps)()
+
+    def _create_table(self, keys: Any, value_column: str) -> Any:
+        columns = {name: self._convert_keys[name](row) for name, row in zip(KEY_COLUMNS, keys)}
+        values = self._numpy_random.integers(1000, size=len(keys[0])).astype("float64")
+        return pandas.DataFrame(columns | {value_column: values})
+
+    def _choose_method(self) -> str | None:
+        """The first step uses coflow, because a plan of Dask alone can be wrong."""
+        methods = ["coflow", "tasks", "p2p", None] if self._uses_coflow else ["coflow"]
+        self._uses_coflow = True
+        return self._random.choice(methods)
+
+    def _choose_keys(self) -> list[str]:
+        return self._random.choice([["key"], ["key"], ["group"], KEY_COLUMNS])
+
+    def _add_shuffle(self) -> None:
+        keys, method = self._choose_keys(), self._choose_method()
+        partition_count = self._random.choice([None, 4])
+        self.steps.append(f"shuffle {keys} {method} {partition_count}")
+        self.actual = self.actual.shuffle(keys, npartitions=partition_count, shuffle_method=method)
+
+    def _add_group_by(self) -> None:
+        keys, method = self._choose_keys(), self._choose_method()
+        split_out = self._random.choice([2, 4])
+        functions = {column: "max" for column in KEY_COLUMNS if column not in keys}
+        functions["value"] = "sum"
+        kind = self._random.choice(["agg", "max", "median"])
+        self.steps.append(f"{kind} {keys} {method} {split_out}")
+        if kind == "median":
+            keys = KEY_COLUMNS  # A string has no median.
+        actual, expected = self.actual.groupby(keys), self.expected.groupby(keys)
+        arguments = [functions] if kind == "agg" else []
+        options = {"shuffle_method": method} | (
+            {} if kind == "median" else {"split_out": split_out}
+        )
+        self.actual = getattr(actual, kind)(*arguments, **options).reset_index()
+        self.expected = getattr(expected, kind)(*arguments).reset_index()
+
+    def _add_drop_duplicates(self) -> None:
+        method = self._choose_method()
+        self.steps.append(f"drop_duplicates {method}")
+        # The result must not depend on which of the duplicates remains.
+        actual, expected = (frame.assign(value=1.0) for frame in (self.actual, self.expected))
+        self.actual = actual.drop_duplicates(KEY_COLUMNS, shuffle_method=method)
+        self.expected = expected.drop_duplicates(KEY_COLUMNS)
+
+    def _add_merge(self) -> None:
+        key, method = self._random.choice(KEY_COLUMNS), self._choose_method()
+        is_inner = self._random.random() < 0.4
+        # An inner join also gets a key without a match.
+        keys = [self._numpy_random.permutation(KEY_COUNT)[is_inner:] for _ in KEY_COLUMNS]
+        table = self._create_table(numpy.array(keys), "weight")
+        # Dask's own broadcast join and its merge on the name of an index can be wrong.
+        is_coflow = method == "coflow" or (method is None and self.is_coflow_default)
+        is_indexed = is_coflow and self._random.random() < 0.4
+        if is_indexed:
+            # Dask's `set_index` computes while it plans. Under Python 3.11 that can deadlock with a
+            # scheduler in the client's process, on the lock of `functools.cached_property`.
+            table = table.set_index(key)
+        other = dask.dataframe.from_pandas(table, self._random.choice([1, 2, 4]))
+        shuffle_key = self._random.choice([None, *KEY_COLUMNS])
+        if shuffle_key:
+            other = other.shuffle(shuffle_key, shuffle_method=self._choose_method())
+        broadcast = is_coflow and self._random.random() < 0.5
+        is_swapped = self._random.random() < 0.3
+        how = "inner" if is_inner else "right" if is_swapped else "left"
+        suffixes = ("_old", "") if not is_swapped else ("", "_old")
+        self.steps.append(
+            f"merge {key} {method} {how} {other.npartitions} {shuffle_key} "
+            f"{is_indexed=} {broadcast=} {is_swapped=}"
+        )
+
+        def merge(frame: Any, other_frame: Any, **options: Any) -> Any:
+            left, right = (other_frame, frame) if is_swapped else (frame, other_frame)
+            merged = left.merge(right, on=key, how=how, suffixes=suffixes, **options)
+            return merged.assign(value=merged.value + merged.weight)[[*KEY_COLUMNS, "value"]]
+
+        self.actual = merge(self.actual, other, shuffle_method=method, broadcast=broadcast)
+        self.expected = merge(self.expected, table)
+
+    def _add_repartition(self) -> None:
+        partition_count = self._random.choice([2, 4, 7])
+        self.steps.append(f"repartition {partition_count}")
+        self.actual = self.actual.repartition(npartitions=partition_count)
+
+    def _add_key_swap(self) -> None:
+        self.steps.append("swap keys")
+        self._convert_keys = dict(zip(KEY_COLUMNS[::-1], map(self._convert_keys.get, KEY_COLUMNS)))
+        self.actual, self.expected = (
+            frame.assign(key=frame["group"], group=frame["key"])
+            for frame in (self.actual, self.expected)
+        )
+
+    def _add_optimization(self) -> None:
+        self.steps.append("optimize")
+        self.actual = self.actual.optimize(fuse=False)
+
+
+def find_difference(seed: int) -> str | None:
+    chain = Chain(seed)
+    scope = coflow.dask.configure_shuffles if chain.is_coflow_default else contextlib.nullcontext
+    try:
+        with scope():
+            chain.add_steps()
+            actual = chain.actual.compute()
+        if list_rows(actual) == list_rows(chain.expected):
+            return None
+        difference = f"other rows, {len(actual)} for {len(chain.expected)}"
+    except Exception as error:
+        difference = repr(error)
+    return f"seed {seed}, {chain.is_coflow_default=}, {chain.steps}: {difference}"
+
+
+@pytest.mark.usefixtures("dask_client")
+@pytest.mark.parametrize("batch_index", range(BATCH_COUNT))
+def test_random_chain_has_the_rows_of_pandas(batch_index: int) -> None:
+    differences = list(filter(None, map(find_difference, SEEDS[batch_index::BATCH_COUNT])))
+    assert not differences, "\n".join(differences)
+
+
+def create_table(column: str, partition_count: int, is_dask: bool) -> Any:
+    values = numpy.arange(ROW_COUNT if column == "value" else KEY_COUNT)
+    days = (values % KEY_COUNT).astype("M8[D]").astype("M8[ns]")
+    table = pandas.DataFrame({"key": days, "group": values % 3, column: values})
+    return dask.dataframe.from_pandas(table, partition_count) if is_dask else table
+
+
+def run_query(name: str, is_dask: bool) -> Any:
+    def select(**options: Any) -> dict[str, Any]:
+        return options if is_dask else {}
+
+    frame, other = create_table("value", 4, is_dask), create_table("weight", 4, is_dask)
+    small = create_table("weight", 1 if "single" in name else 2, is_dask)
+    by_coflow = select(shuffle_method="coflow")
+    by_broadcast = by_coflow | select(broadcast=True)
+    if name == "merge after sum":
+        sums = frame.groupby("key").sum(**by_coflow, **select(split_out=4)).reset_index()
+        return sums.merge(other[["key"]], on="key")
+    if name == "merge after optimize":
+        merged = frame.merge(other[["key"]], on="key", **select(shuffle_method="p2p"))
+        return (merged.optimize(fuse=False) if is_dask else merged).merge(other[["key"]], on="key")
+    if name == "sum after broadcast":
+        small = small.shuffle("group", **by_coflow) if is_dask else small
+        merged = frame[["key", "value"]].merge(small, on="key", how="left", **by_broadcast)
+        functions = {"key": "max", "value": "sum"}
+        return merged.groupby("group").agg(functions, **select(split_out=2)).reset_index()
+    if name == "inner broadcast of a column":
+        small = small.assign(key=small.key.dt.day * 5)[["key"]].rename(columns={"key": "row"})
+        merged = frame.merge(small, left_index=True, right_on="row", **by_broadcast)
+    else:
+        table = create_table("weight", 1, is_dask=False).set_index("key")[["weight"]]
+        small = dask.dataframe.from_pandas(table, small.npartitions) if is_dask else table
+        merged = frame.merge(small, on="key", how="left", **by_broadcast)
+    return merged.repartition(npartitions=8) if is_dask else merged
+
+
+@pytest.mark.usefixtures("dask_client")
+def test_query_has_the_rows_of_pandas() -> None:
+    names = ["merge after sum", "merge after optimize", "sum after broadcast"]
+    names += ["inner broadcast of a column", "broadcast of an index", "single index partition"]
+    for name in names:
+        actual = run_query(name, is_dask=True).compute()
+        assert list_rows(actual) == list_rows(run_query(name, is_dask=False)), name
