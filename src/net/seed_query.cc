@@ -135,7 +135,8 @@ class SeedExchange {
       }
     } else if (auto response = DecodeJoinMessage<JoinResponse>(envelope->plaintext)) {
       if (const Seed* seed = FindPendingSeed(response->nonce))
-        result_.response = {envelope->peer, envelope->boot_id, seed->address, std::move(*response)};
+        result_.response =
+            SeedResponse{envelope->peer, envelope->boot_id, seed->address, std::move(*response)};
     }
   }
 

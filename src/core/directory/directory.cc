@@ -124,10 +124,10 @@ void Directory::RefuseRemovedJoiner(const DatagramOrigin& origin, Bytes plaintex
   std::optional<PongFrame> pong;
   DecodeFrames(plaintext, [&]<typename Message>(const Message& frame) {
     if constexpr (std::is_same_v<Message, PingFrame>) {
-      pong = {.nonce = frame.nonce,
-              .ping_time = frame.sent_time,
-              .sent_time = services_.now,
-              .capabilities = kOwnCapabilities};
+      pong = PongFrame{.nonce = frame.nonce,
+                       .ping_time = frame.sent_time,
+                       .sent_time = services_.now,
+                       .capabilities = kOwnCapabilities};
     }
   });
   if (pong) transmitter_.SendAlone(peer, *pong, /*to_source_address=*/true);
