@@ -45,7 +45,7 @@ That alone gave every query to a canary with one more shard (U34), and a sibling
 | Each aggregator pings the hosts of the other partitions | The traffic to a host grows with the fleet |
 | **A reply says that its draw is provisional, and the lead holds it until its siblings agree** | Chosen, and the only one built |
 
-A reply that had no choice overrides the provisional ones, and the gather starts again, once. A handler whose second gather needs the other version runs again likewise.
+A reply that some version would not suit overrides the provisional ones, and the gather starts again, once. At first any reply with two suitable versions was provisional, which lost shards to a third in 2 of 5,000 seeds. A handler whose second gather needs the other version runs again likewise.
 The costs, only while a service has several versions with a weight: replies of aggregators reach the caller together, at the latest after half of the timeout or 1 s, and a sibling that is later still must follow the others.
 While the drawn version lacks a shard, its share of the queries runs twice. A version with fewer shards takes part only if it has the higher weight, or is older and fits the estimated demand, so that a half-deployed canary costs nothing.
 
@@ -95,6 +95,8 @@ For a gather by host, the serving node decides whether the service has versions,
 
 A tree that uses `""` of a service that has versions must do so for the others (K1762). Binding them all at once would fail every query when unversioned aggregators get their first version above shards that have only versions.
 So the gathers below prefer `""`, and only those beside a nested gather are bound to it.
+
+With later phases, services without ids and planned restarts, the `shards` campaign fails on 0.7.0 in 44 of 60 seeds, and 116 of the 560 cells of `VersionTableTest` fail.
 
 ## Later phases
 

@@ -283,6 +283,17 @@ TEST_F(VersionTest, ALaterSiblingByHostFollowsTheDrawnVersion) {
   EXPECT_THAT(RunTree().versions, ElementsAre("v1", "v1"));
 }
 
+TEST_F(VersionTest, ASiblingWithTwoSuitableVersionsOverrulesAThirdThatLacksItsShard) {
+  for (const char* version : {"v1", "v2"})
+    StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = version}).handler_time = 5ms;
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0}, .version = "v3", .weight = 1000});
+  StartAggregators();
+  for (int round = 0; round < 10; ++round) {
+    const QueryResult result = RunTree();
+    EXPECT_EQ(result.versions, std::vector(2, result.reported_version));
+  }
+}
+
 TEST_F(VersionTest, TentativeRepliesReachTheCallerThoughAnotherShardIsSilent) {
   for (const char* version : {"v1", "v2"})
     StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = version});

@@ -113,7 +113,7 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
     if (service->versions.size() > 1)
       outcome = VersionDraw(services, directory, selector, *service, request).Draw();
     version = std::move(outcome.version);
-    is_provisional = outcome.has_alternative && has_versions;
+    is_provisional = outcome.is_provisional && has_versions;
   } else if (request.IsById() && !request.served_version) {
     if (service != nullptr && shared_tree.drawn_service == key) {
       const VersionDraw draw(services, directory, selector, *service, request);

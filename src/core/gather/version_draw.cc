@@ -150,20 +150,23 @@ size_t VersionDraw::GetReachableCount(std::string_view version) const {
 VersionDraw::Outcome VersionDraw::Draw() const {
   const Coverage best = FindBest().coverage;
   double total_weight = 0;
+  size_t weighted_count = 0;
   size_t suitable_count = 0;
   for (const auto& [name, entry, coverage] : candidates_) {
     if (coverage == best) total_weight += GetDrawWeight(*entry);
-    if (coverage.has_weight == best.has_weight && coverage.reachable_count >= best.reachable_count)
-      ++suitable_count;
+    if (coverage.has_weight != best.has_weight) continue;
+    ++weighted_count;
+    suitable_count += coverage.reachable_count >= best.reachable_count ? 1 : 0;
   }
   double position = DrawNumber(services_, request_) * total_weight;
-  Outcome outcome{.has_alternative = suitable_count > 1};
-  for (const auto& [name, entry, coverage] : candidates_) {
-    if (coverage != best || position < 0) continue;
-    outcome.version = *name;
-    position -= GetDrawWeight(*entry);
+  const Candidate* drawn = &FindBest();
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.coverage != best || position < 0) continue;
+    drawn = &candidate;
+    position -= GetDrawWeight(*candidate.entry);
   }
-  return outcome;
+  const bool is_narrower = drawn->entry->replicas.size() < best.total_count;
+  return {*drawn->name, suitable_count > 1 && (is_narrower || suitable_count == weighted_count)};
 }
 
 }  // namespace coflow

@@ -28,7 +28,8 @@ class VersionDraw {
  public:
   struct Outcome {
     std::string version;
-    bool has_alternative = false;  // Another version with a weight serves the gather as well.
+    // A sibling may overrule it: each other version suits the gather too, or it is a narrower one.
+    bool is_provisional = false;
   };
 
   VersionDraw(NodeServices& services, const Directory& directory, ReplicaSelector& selector,
