@@ -8,6 +8,7 @@
 #include "config/joiner_config.h"
 #include "config/key_file.h"
 #include "daemon/cluster_fixture.h"
+#include "ipc/descriptor.h"
 #include "runtime/seed_monitor.h"
 
 namespace coflow {
