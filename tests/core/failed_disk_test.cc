@@ -49,6 +49,22 @@ TEST_P(FailedDiskTest, AnotherWitnessBecomesTheDeputyOfARemovedHost) {
     EXPECT_EQ(GetHost(host).GetMetrics().lagging_witnesses, 0) << "host " << host;
 }
 
+// A holder takes any other value for another directory, and keeps the obsolete copies as orphans.
+TEST_P(FailedDiskTest, NoticeOfTheFailureKeepsTheContinuityId) {
+  StoreFlow();
+  std::set<uint64_t> continuity_ids;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    HasFrame<PongFrame>(datagram, [&](const PongFrame& frame) {
+      if (frame.has_failed_disk) continuity_ids.insert(frame.continuity_id);
+      return false;
+    });
+    return true;
+  });
+  FailDisk();
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_THAT(continuity_ids, testing::ElementsAre(testing::Ne(0U)));
+}
+
 TEST_P(FailedDiskTest, HostReturnsOnceItsDiskWorks) {
   const Coflow coflow = StoreFlow();
   FailDisk();

@@ -106,7 +106,8 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
     entry.last_disk_notice_time = services_.now;
     transmitter_.PostProbe(origin.peer, PongFrame{.nonce = services_.random(),
                                                   .has_failed_disk = true,
-                                                  .sent_time = services_.now});
+                                                  .sent_time = services_.now,
+                                                  .continuity_id = continuity_id_});
   }
   return true;
 }
