@@ -15,7 +15,7 @@ is younger than the coflow would have been simpler, but a receiver that was down
 ones.
 
 With `finish_late`, `allow_unknown_status` also delivers flows of an open manifest, which has no fact. So there, only an incarnation that is older than the coflow
-trusts the absence of a record. If such a flow is then lost, the lead returns and lists it again, and it is not sent again before the final miss, `Read` still names it as missing.
+trusts the absence of a record. [K1705b](bug-1705b-read-without-status-then-missing.md) remains.
 
 **Cost.** The first `Read` of a missed coflow waits for one commit.
 
