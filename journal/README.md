@@ -81,6 +81,7 @@ whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
 - [Grants in a bulk shuffle](shuffle-grants.md)
 - [Congestion control for bulk coflows](congestion-control.md)
 - [Control traffic](control-traffic.md)
+- [Bounding the probes that reach one host](probe-intervals.md)
 - [The unscheduled allowance, and pulled flows](pulled-offers.md)
 - [Replays and the handshake](replay-and-handshake.md)
 - [The cipher library and the envelope](cipher.md)

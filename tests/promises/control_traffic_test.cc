@@ -2,6 +2,7 @@
 // host's delay. See journal/probe-intervals.md.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -191,6 +192,22 @@ TEST_F(ControlTrafficTest, DemotionArrivesWithin200MillisecondsAfterCongestion) 
   const Time heal_time = cluster->GetTime();
   EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kMissed);
   EXPECT_LT(coflow.sends[0]->times.back() - heal_time, 200ms);
+}
+
+// K1950, which is open. Every receiver repeats the demotion at the interval that P3 needs.
+TEST_F(ControlTrafficTest, DemotedShuffleSparesAPausedSender) {
+  StartFleet(60);
+  CoflowOptions options{.timeout = 600s};
+  for (const HostId host : ListHosts()) {
+    if (host != kSlowHost) options.flows.push_back({host, host, kSlowHost});
+  }
+  const Coflow coflow = Launch(0, std::move(options), 4 << 20);
+  cluster->RunFor(10ms);
+  GetHost(kSlowHost).Pause();
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  cluster->RunFor(5s);
+  const double packet_rate = MeasurePacketRate(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packet_rate, kMaxPacketRate), "packet_rate");
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ class QueueMeter {
   static constexpr Duration kMinDelay = 20ms;
 
   // A request that may be waiting in a queue is repeated after this many times the queue's delay.
-  static constexpr int kDelaysPerInterval = 8;
+  static constexpr int kDelaysPerInterval = 16;
 
   // The Ping of `ping_time` was answered at `now`.
   void AddSample(Time now, Time ping_time);

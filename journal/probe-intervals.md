@@ -1,0 +1,57 @@
+# Bounding the probes that reach one host
+
+## The problem
+
+Each host limited its retries for each peer, and nothing limited their sum. Pings, port probes, handshakes, witness queries and heartbeats each had
+a timer, so their rate at one slow host grew with the fleet and kept that host slow (K1590, K1841 to K1843, K1880, K1881). The simulator could not show it,
+because its ports count bytes. It now has a FIFO that counts packets and that several hosts share (`Fabric::SetSharedQueue`).
+
+## The rules
+
+| Rule | Where |
+|---|---|
+| Only a short coflow, a commit and a demotion are urgent. A bulk Offer, Report or admission is not, and a bulk transfer only for 100 ms after its last bytes | `GetUrgency` |
+| The interval of other Pings doubles with the silence, up to the largest of 1 s, 8 ms for each host of the fleet, and 100 ms for each peer that this host awaits (at most 10 s). A datagram from the peer brings the next Ping forward | `RetryLimiter` |
+| Two Pongs in a row that are 20 ms later than the peer's fastest show a standing queue. The interval is then 16 times that delay, and doubles until a Pong is timely. Only a demotion ignores it | `QueueMeter` |
+| Handshakes, heartbeats and the witness search repeat no faster than that fleet interval. A verified incarnation is queried at once | `Peers::GetFleetInterval` |
+| A queue starts no port test, and all of a host's tests share one budget, which a change of port refills | `SourcePortSelector` |
+| Behind a queue, ballot checks share their requests, and a witness link's requests are repeated only once they can have left it | `BallotCheck`, `WitnessLink` |
+| A receiver judges a loss by how far it has read its socket | `InboundTransfer` |
+
+## Results
+
+Simulator, one seed, `tests/promises/control_traffic_test.cc`. Each figure is the datagrams without payload that are offered in a second, after
+2 s and 10 ms for each host. The limited host has a link of 700 packets a second. In the shuffle it exchanges a flow with every other host.
+
+| Case | 200 hosts, 0.7.0 | 200 hosts | 2,000 hosts |
+|---|---|---|---|
+| First start, paused | 896 | 199 | 182 |
+| First start, limited | 27 | 0 | 388 |
+| Idle, paused or limited | 26 | 20 | 20 |
+| Shuffle, paused | 6,952 | 301 | 343 |
+| Shuffle, limited | 3,376 | 460 | **1,172** |
+
+The cells of 2,000 hosts are from intermediate versions of this change. The target is 500, so the last one misses it (K1951). In the first seconds of a
+pause, each asker still sends about 20 datagrams. A demotion keeps its interval, so a demoted shuffle still floods a paused sender (K1950).
+
+## What failed
+
+- One late Pong as the evidence of a queue. After a pause of 3 s it delayed the witness search by 6 s. One sample now counts as at most 100 ms.
+- Backing off only the Pings. A network that all hosts share stayed full, because each heartbeat for a missed coflow's copies caused a ballot check, and each commit repeated 13 requests.
+- Resetting the backoff and the port search at every Pong. Under 95% loss the few Pongs restarted both.
+- A limit of 16 s for the interval, without regard to `Send`. Some `Send`s of a complete coflow ended as `outcome_unknown`. Their timeout now includes the backoff, and a sweep no longer restarts a poll that is waiting.
+
+## Costs
+
+- After a silent outage, bulk work resumes up to as late as the outage was long, and at most 1 s later with 125 hosts or 16 s with 2,000, unless the peer sends something first. It was 40 ms.
+- Above 125 hosts, heartbeats are up to 5 s apart even if a host shares data with few others, so a repair can start up to 4 s later.
+- A host that has waited in a queue tests no source ports for some seconds.
+
+## Changed tests
+
+Two tests had one seed whose result was within the noise of their limit, and 0.7.0 fails them on other seeds. They now check the mean of 16 seeds.
+
+| Test | Limit | 0.7.0 | Now |
+|---|---|---|---|
+| `CapacityTest.SlowPathWithAnUnsteadyRateIsMeasured` | Above 30 for one seed; now above 36 on average | 27 to 53 | 26 to 53 |
+| `GatherRecoveryTest.RequestsThatWaitAtTheLeadAreSentOnce` | Below 8.2 MB | 8.14 to 8.21 | 8.15 to 8.22 |
