@@ -14,6 +14,6 @@ names its index, `BlockwiseMerge._divisions` returns the other side's divisions.
 slices by the divisions drops the rows outside them. Dask's `BroadcastJoin` reports unknown divisions.
 
 **Fix.** Each merge of the method has unknown divisions unless pandas keeps the index that they describe. That also covers a side that has one
-partition from the start, and an inner broadcast join of an index with a column, for which Dask's own divisions are wrong.
+partition from the start, an inner broadcast join of an index with a column, and a join whose unmatched rows get a null index, for which Dask's own divisions are wrong.
 
 **Tests.** `test_random_chain_has_the_rows_of_pandas` and `test_query_has_the_rows_of_pandas`. Script: `connectors/dask_broadcast_on_index_loses_rows`.

@@ -17,7 +17,7 @@ from test_dask import dask_client  # noqa: F401
 
 import coflow.dask
 
-SEEDS = range(*map(int, os.environ.get("COFLOW_CHAIN_SEEDS", "0:40").split(":")))
+SEEDS = range(*map(int, os.environ.get("COFLOW_CHAIN_SEEDS", "0:64").split(":")))
 BATCH_COUNT = 4
 KEY_COUNT = 12
 ROW_COUNT = 60
@@ -45,16 +45,16 @@ class Chain:
         self._random = random.Random(seed)
         self._numpy_random = numpy.random.default_rng(seed)
         self._convert_keys = {column: self._random.choice(KEY_TYPES) for column in KEY_COLUMNS}
-        self.is_coflow_default = self._random.random() < 0.4
+        self.is_coflow_default = self._random.random() < 0.3
         self._uses_coflow = self.is_coflow_default
         self.steps: list[str] = []
         keys = self._numpy_random.integers(KEY_COUNT, size=(2, ROW_COUNT))
         self.expected = self._create_table(keys, "value")
-        self.actual = dask.dataframe.from_pandas(self.expected, self._random.choice([3, 4, 5]))
+        self.actual = dask.dataframe.from_pandas(self.expected, self._choose_partition_count())
 
     def add_steps(self) -> None:
         shuffling_steps = [self._add_shuffle, self._add_group_by, self._add_drop_duplicates]
-        shuffling_steps += [self._add_merge] * 2
+        shuffling_steps += [self._add_group_by] + [self._add_merge] * 3
         other_steps = [self._add_repartition, self._add_key_swap, self._add_optimization]
         for _ in range(self._random.randint(2, 4)):
             self._random.choice(shuffling_steps)()
@@ -72,8 +72,12 @@ class Chain:
         self._uses_coflow = True
         return self._random.choice(methods)
 
+    def _choose_partition_count(self) -> int:
+        """Dask omits a shuffle only for equal keys and counts, so most steps choose the same."""
+        return self._random.choice([2, 4, 4, 4, 4, 5])
+
     def _choose_keys(self) -> list[str]:
-        return self._random.choice([["key"], ["key"], ["group"], KEY_COLUMNS])
+        return self._random.choice([["key"]] * 4 + [["group"], KEY_COLUMNS])
 
     def _add_shuffle(self) -> None:
         keys, method = self._choose_keys(), self._choose_method()
@@ -83,7 +87,7 @@ class Chain:
 
     def _add_group_by(self) -> None:
         keys, method = self._choose_keys(), self._choose_method()
-        split_out = self._random.choice([2, 4])
+        split_out = self._choose_partition_count()
         functions = {column: "max" for column in KEY_COLUMNS if column not in keys}
         functions["value"] = "sum"
         kind = self._random.choice(["agg", "max", "median"])
@@ -107,7 +111,7 @@ class Chain:
         self.expected = expected.drop_duplicates(KEY_COLUMNS)
 
     def _add_merge(self) -> None:
-        key, method = self._random.choice(KEY_COLUMNS), self._choose_method()
+        key, method = self._choose_keys()[0], self._choose_method()
         is_inner = self._random.random() < 0.4
         # An inner join also gets a key without a match.
         keys = [self._numpy_random.permutation(KEY_COUNT)[is_inner:] for _ in KEY_COLUMNS]
@@ -119,7 +123,7 @@ class Chain:
             # Dask's `set_index` computes while it plans. Under Python 3.11 that can deadlock with a
             # scheduler in the client's process, on the lock of `functools.cached_property`.
             table = table.set_index(key)
-        other = dask.dataframe.from_pandas(table, self._random.choice([1, 2, 4]))
+        other = dask.dataframe.from_pandas(table, self._random.choice([1, 2, 4, 4]))
         shuffle_key = self._random.choice([None, *KEY_COLUMNS])
         if shuffle_key:
             other = other.shuffle(shuffle_key, shuffle_method=self._choose_method())
@@ -209,6 +213,10 @@ def run_query(name: str, is_dask: bool) -> Any:
     if name == "inner broadcast of a column":
         small = small.assign(key=small.key.dt.day * 5)[["key"]].rename(columns={"key": "row"})
         merged = frame.merge(small, left_index=True, right_on="row", **by_broadcast)
+    elif name == "unmatched index with a single partition":
+        table = pandas.DataFrame({"weight": 1}, pandas.Index(range(0, ROW_COUNT, 2), name="row"))
+        small = dask.dataframe.from_pandas(table, 1) if is_dask else table
+        merged = frame.merge(small, left_index=True, right_on="row", how="left", **by_coflow)
     else:
         table = create_table("weight", 1, is_dask=False).set_index("key")[["weight"]]
         small = dask.dataframe.from_pandas(table, small.npartitions) if is_dask else table
@@ -220,6 +228,7 @@ def run_query(name: str, is_dask: bool) -> Any:
 def test_query_has_the_rows_of_pandas() -> None:
     names = ["merge after sum", "merge after optimize", "sum after broadcast"]
     names += ["inner broadcast of a column", "broadcast of an index", "single index partition"]
+    names += ["unmatched index with a single partition"]
     for name in names:
         actual = run_query(name, is_dask=True).compute()
         assert list_rows(actual) == list_rows(run_query(name, is_dask=False)), name

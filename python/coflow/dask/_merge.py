@@ -17,12 +17,17 @@ class CoflowMerge(BlockwiseMerge):
 
     def _divisions(self) -> Any:
         divisions = super()._divisions()
-        # pandas gives the result a new index if it joins the name of an index with a column.
-        keeps_index = (self.left_index or self.right_index) or (
+        return divisions if self._is_index_preserved() else (None,) * len(divisions)
+
+    def _is_index_preserved(self) -> bool:
+        if bool(self.left_index) != bool(self.right_index):
+            # The result has the other side's index, which is null for a row without a match.
+            return self.how not in ("outer", "left" if self.left_index else "right")
+        # pandas gives the result a new index if either key is a column.
+        return bool(self.left_index) or (
             _contains_index_name(self.left._meta, self.left_on)
             and _contains_index_name(self.right._meta, self.right_on)
         )
-        return divisions if keeps_index else (None,) * len(divisions)
 
 
 class CoflowBroadcastJoin(BroadcastJoin):
