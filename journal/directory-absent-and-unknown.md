@@ -10,6 +10,7 @@ Only evidence makes it *loaded*, and every error that rests on a missing record 
 |---|---|
 | A whole pull from a loaded host | By induction |
 | All listed peers, or 16, have inactive directories; or half of them after 1 s | A running cluster activates every host that it reaches |
+| For a listed host with an old data directory: the rows above and below, but only after 3 s | If all listed hosts restart together, only joiners have the records (seed 6104193) |
 | After 1 s, every source that responds is loading too, and none has `awaits_silent_hosts` | All have started together |
 | A seed without other seeds has not been contacted for 3 s | Hosts contact a lost seed every second |
 
@@ -32,5 +33,6 @@ A listed host that starts to gossip now sends digests to the listed hosts withou
 - A gather for an unserved shard waits up to 1 s after a simultaneous start, and up to 3 s on a new cluster of joiners, as do `ListHosts` and `coflow hosts` there.
 - The shards of a killed host are `unavailable` until it returns, is removed from the cluster file, or is displaced by 128 later joiners.
 
-**Limit.** A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began. No host on its side has seen that registration.
+**Limits.** Listed hosts without data directories cannot tell a restart from a first start. If all of them restart together, they call the joiners' shards absent for about a second.
+A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began. No host on its side has seen that registration.
 The same holds for all shards of a lost host if the lead has since loaded from a host of 0.7.0.

@@ -32,7 +32,8 @@ struct Node::Impl {
                 if (stored && services.options.membership->Contains(peer))
                   stored->HandleIncarnation(peer, has_restarted);
               }),
-        directory(services, transmitter, peers),
+        directory(services, transmitter, peers,
+                  store != nullptr && store->GetLogOrigin().directory != DirectoryOrigin::kCreated),
         ports(services, transmitter, peers, policy),
         gathers(ports, directory),
         store(store) {

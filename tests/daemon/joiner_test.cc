@@ -162,6 +162,17 @@ TEST_F(JoinerTest, ListsAndCallsTheHostsAsSoonAsItHasJoined) {
   EXPECT_EQ(update.value().status, Status::kComplete);
 }
 
+TEST_F(JoinerTest, OnlyListedHostWaitsForItsJoinersAfterARestart) {
+  StartCluster(1);
+  const auto joiner = Join(UseCluster(0)).value();
+  ServeShard(*joiner, 0);
+  cluster_->StopHost(0);
+  StartHost(0);
+  const auto update = GetClient(0).Gather({.service = "search", .timeout = 30s, .shard_ids = {0}},
+                                          [](const Reply& /*reply*/) {});
+  EXPECT_EQ(update.value().status, Status::kComplete);
+}
+
 // K1857.
 TEST_F(JoinerTest, SeedWithThePreviousKeyStartsNoSecondCluster) {
   const std::filesystem::path old_key_file = key_file_;

@@ -14,7 +14,8 @@ constexpr BucketSet kAllBuckets = ~BucketSet{0};
 
 }  // namespace
 
-Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& peers)
+Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& peers,
+                     bool has_run_before)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
@@ -22,7 +23,10 @@ Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& pe
       puller_(services, transmitter, store_, transport_,
               [this](PullResult result) { HandlePullEnd(result); }),
       monitor_(services, transmitter, peers, rings_, pusher_,
-               [this](HostId host) { SuspectHost(host); }) {
+               [this](HostId host) { SuspectHost(host); }),
+      loader_(
+          services, peers, puller_, has_run_before, [this] { HandleLoadChange(); },
+          [this] { AddSuccessorsAsSources(); }) {
   if (!services.options.joiner_link_mbps) return;
   peers.AddCapability(Capability::kJoiner);
   Activate(std::nullopt);

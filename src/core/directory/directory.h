@@ -16,7 +16,8 @@ namespace coflow {
 
 class Directory {
  public:
-  Directory(NodeServices& services, Transmitter& transmitter, Peers& peers);
+  // `has_run_before`: this host is known to have had an earlier incarnation.
+  Directory(NodeServices& services, Transmitter& transmitter, Peers& peers, bool has_run_before);
 
   // Adds or replaces the registration that the caller numbers `id`. Local look-ups show it at once,
   // or within milliseconds after another change.
@@ -145,8 +146,7 @@ class Directory {
                             [this](HostId host) { SuspectHost(host); }};
   SuccessorMonitor monitor_;
   IdAllocator id_allocator_{services_, store_};
-  DirectoryLoader loader_{services_, peers_, puller_, [this] { HandleLoadChange(); },
-                          [this] { AddSuccessorsAsSources(); }};
+  DirectoryLoader loader_;
   bool is_active_ = false;
   Time divided_end_time_ = Time::min();  // Until then, a peer is known to have missing records.
   HostId load_source_ = kUnknownHost;    // The last host that has shown an active directory.

@@ -25,16 +25,18 @@ constexpr Duration kIdleLoadRoundInterval = 1s;  // After kMaxLoadWaitTime.
 }  // namespace
 
 DirectoryLoader::DirectoryLoader(NodeServices& services, const Peers& peers, RecordPuller& puller,
-                                 std::function<void()> on_change, std::function<void()> on_round)
+                                 bool has_run_before, std::function<void()> on_change,
+                                 std::function<void()> on_round)
     : services_(services),
       peers_(peers),
       puller_(puller),
       on_change_(std::move(on_change)),
-      on_round_(std::move(on_round)) {
+      on_round_(std::move(on_round)),
+      contact_deadline_(has_run_before ? services.now + kFounderWaitTime : Time::min()) {
   HandleMembership();
   const NodeOptions& options = services.options;
   if (options.get_verified_boot_id) verified_peer_count_ = listed_peer_count_;
-  if (!options.joiner_link_mbps && verified_peer_count_ == listed_peer_count_) {
+  if (!options.joiner_link_mbps && !has_run_before && verified_peer_count_ == listed_peer_count_) {
     state_ = LoadState::kLoaded;
     timer_.Stop();
   }
@@ -57,7 +59,7 @@ bool DirectoryLoader::AwaitsSilentHosts() const {
   const bool has_met_enough_peers =
       verified_peer_count_ >= std::min((listed_peer_count_ + 1) / 2, kSearchPeerCount);
   const auto has_responded = [](const Source& item) { return item.response_time != Time::min(); };
-  return !has_met_enough_peers ||
+  return services_.now < contact_deadline_ || !has_met_enough_peers ||
          (!sources_.empty() && std::ranges::none_of(sources_, has_responded));
 }
 
@@ -98,12 +100,15 @@ void DirectoryLoader::Search() {
   const Duration age = services_.now - start_time_;
   if (verified_peer_count_ >= listed_peer_count_ || inactive_peer_count_ >= kSearchPeerCount ||
       (age >= kSearchTimeout && !AwaitsSilentHosts())) {
-    return SetState(LoadState::kLoaded);
+    if (services_.now >= contact_deadline_) return SetState(LoadState::kLoaded);
+    SetState(LoadState::kPartial);
+    return timer_.Set(contact_deadline_);
   }
   if (age >= (inactive_peer_count_ > 0 ? kMinSearchTimeout : kSearchTimeout))
     SetState(LoadState::kPartial);
   if (age < kSearchTimeout)
-    timer_.Set(start_time_ + (age < kMinSearchTimeout ? kMinSearchTimeout : kSearchTimeout));
+    return timer_.Set(start_time_ + (age < kMinSearchTimeout ? kMinSearchTimeout : kSearchTimeout));
+  if (services_.now < contact_deadline_) timer_.Set(contact_deadline_);
 }
 
 void DirectoryLoader::RunRound() {

@@ -20,7 +20,8 @@ class DirectoryLoader {
   // `on_change` runs after each change of the state to kPartial or kLoaded, and `on_round` before
   // each round of probes in kPartial, so that it can add sources.
   DirectoryLoader(NodeServices& services, const Peers& peers, RecordPuller& puller,
-                  std::function<void()> on_change, std::function<void()> on_round);
+                  bool has_run_before, std::function<void()> on_change,
+                  std::function<void()> on_round);
 
   [[nodiscard]] LoadState GetState() const { return state_; }
   [[nodiscard]] size_t GetListedPeerCount() const { return listed_peer_count_; }
@@ -66,6 +67,9 @@ class DirectoryLoader {
   std::function<void()> on_round_;
   LoadState state_ = LoadState::kLoading;
   Time start_time_ = services_.now;
+  // Until then, the joiners of an earlier incarnation may yet contact this listed host. No other
+  // listed host knows them if all have restarted.
+  Time contact_deadline_;
   std::vector<Source> sources_;
   HostId pull_source_ = kUnknownHost;  // While a pull of the load runs.
   Duration round_interval_{};          // 0 until the first round with sources.
