@@ -9,6 +9,6 @@ Severity: failed queries
 
 **Cause** All shards shared one offset into their replica lists, which spreads them only if the lists are shifted.
 
-**Fix** Each shard starts at the candidate that the gather's earlier shards use least. The cost: such a gather now depends on every replica, so a host that turns slow delays all of them until it is avoided, and not only a third. `TrialWidthTest.SlowZoneIsAvoidedAlthoughNoHedgeCanFinish` therefore allows 15 misses instead of 5 before the first calls expire, with 12 shards. Spreading only after queues have been seen would oscillate. `FailoverTest.CallsThatLeftAStalledReplicaReturnAfterItsRestart` now prefers one replica, which was implicit.
+**Fix** Each shard starts at the candidate that the gather's earlier shards use least. Its cost is K1952. `FailoverTest.CallsThatLeftAStalledReplicaReturnAfterItsRestart` now prefers one replica, which was implicit.
 
 **Tests** `GatherTest.ShardsWithTheSameReplicasAreSpreadOverThem`, and `tests/reproductions/operations/gather_sends_all_shards_to_one_replica.py`.

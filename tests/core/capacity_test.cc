@@ -87,12 +87,14 @@ TEST_F(CapacityTest, SlowPathWithAnUnsteadyRateIsMeasured) {
     Start({.host_count = 3, .seed = seed, .fabric = {.link_mbps = 100}});
     cluster->RunFor(1s);
     Launch(0, {.timeout = 3s, .flows = {{0, 1, 0}}}, 8'000'000);
+    const int initial_count = named_count;
     for (int step = 0; step < 60; ++step) {
       cluster->GetFabric().SetImpairments(0, {.path_mbps = step % 2 == 0 ? 3U : 10U});
       cluster->RunFor(50ms);
       named_count +=
           GetHost(0).GetMetrics().egress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath);
     }
+    EXPECT_GE(named_count - initial_count, 26) << seed;
   }
   EXPECT_GT(named_count, 36 * kSeedCount);
 }

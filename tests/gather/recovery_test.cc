@@ -381,17 +381,18 @@ TEST_F(GatherRecoveryTest, GathersOfASlowCallerDoNotBlockTheirLead) {
 }
 
 TEST_F(GatherRecoveryTest, RequestsThatWaitAtTheLeadAreSentOnce) {
-  // One seed sends 8.14 to 8.22 MB, depending on the nodes' random choices.
-  constexpr uint64_t kSeedCount = 16;
+  // One seed sends 8.14 to 8.23 MB, depending on the nodes' random choices.
+  constexpr uint64_t kSeedCount = 64;
   const std::vector<PayloadRef> requests(8, MakeTestPayload(0, 1'000'000));
   uint64_t sent_bytes = 0;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     Start({.host_count = 9, .seed = seed, .fabric = {.link_mbps = 2}});
     ExpectComplete(Launch({.timeout = 50s, .shards = MakeShards(8), .requests = requests}));
+    EXPECT_LT(GetLeadMetrics().payload_bytes_sent, 8'250'000) << seed;
     sent_bytes += GetLeadMetrics().payload_bytes_sent;
     calls.clear();
   }
-  EXPECT_LT(sent_bytes, 8'200'000 * kSeedCount);
+  EXPECT_LT(sent_bytes, 8'187'000 * kSeedCount);
 }
 
 TEST_F(GatherRecoveryTest, ReplicaThatHasReturnedIsAskedAfterTheLastLacksTheService) {
