@@ -1,6 +1,6 @@
 # K1901: After a short partition, a healthy lead reports later coflows as missed seconds before their deadline
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the core.
@@ -15,6 +15,6 @@ A mixed load showed such misses, up to 0.9 s early, directly after several parti
 and `commit_latency_ns` becomes the length of the outage, 5 s. It falls only by an eighth for each later sample, and never with time. `LedCoflow::Decide` (`src/core/status/led_coflow.cc`) declares the miss that long before
 the deadline, up to an eighth of the timeout. The estimate also delays the hedge to the third witness, and `LogWriter::AddSyncSample` has the same form.
 
-**Fix** Take one sample for each commit, and let the estimate expire. Consider no miss before the deadline: a coflow that becomes synced after the cutoff can still complete.
+**Fix** A sample is limited to four times the estimate at its start. After an idle second, the first sample also caps the estimate at four times its latency. The latency of a sync shares that code.
 
-**Tests** `tests/reproductions/fleet/partition_makes_later_coflow_miss_early.py`: broken in 3 of 3 runs; the control held in 2 of 2.
+**Tests** `CommitLatencyTest`, `LatencyEstimateTest`, and `tests/reproductions/fleet/partition_makes_later_coflow_miss_early.py`.
