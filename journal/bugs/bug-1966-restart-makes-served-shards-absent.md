@@ -1,0 +1,14 @@
+# K1966: After a restart of a daemon, other leads report that no host serves a running process's shards
+
+Status: open
+Severity: wrong answer
+
+**Found by** the independent, model-run test of the fixes for shards and versions.
+
+**Symptom.** A listed host has several serving processes, and its daemon restarts. From the first renewal of a registration to the last, gathers get `kNotFound`, "no host serves shard 7", instead of
+`kUnavailable` (V3, and "Absent or unknown" in `docs/directory.md`). With one process 200 ms late, that hits about 100 gathers in each restart, at 500 a second. Without any delay it hits
+about one in several restarts. 0.7.0 has it too.
+
+**Cause.** `OwnRecord::Store` waits for `renewal_deadline_` only while there is no registration at all. The first renewal publishes a record without the others, and nothing in it says that more may follow.
+
+**Tests.** Script: `operations/restart_makes_served_shards_absent`.
