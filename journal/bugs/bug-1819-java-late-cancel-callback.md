@@ -15,5 +15,5 @@ interrupt. The answer itself still does not wait, because its caller may hold a 
 
 **Cost.** A callback that blocks, against the documentation, can hold its request's worker.
 
-**Tests.** `LifetimeTest.answerWithdrawsACancelCallbackThatHasNotStarted` and `runningCancelCallbackDoesNotInterruptTheNextRequest`.
+**Tests.** `LifetimeTest.answerWithdrawsACancelCallbackThatHasNotStarted` and `workerWaitsForARunningCancelCallback`.
 Script: `clients/java_late_cancel_callback_fails_next_request`.

@@ -198,33 +198,53 @@ class LifetimeTest extends ClusterFixture {
   }
 
   @Test
-  void runningCancelCallbackDoesNotInterruptTheNextRequest() throws Exception {
+  void workerWaitsForARunningCancelCallback() throws Exception {
     CountDownLatch handlerStarted = new CountDownLatch(1);
     CountDownLatch callbackStarted = new CountDownLatch(1);
     CompletableFuture<Void> nextHandlerStarted = new CompletableFuture<>();
     CountDownLatch callbackEnded = new CountDownLatch(1);
     server.serve(SERVICE, new ServeOptions().threadCount(1), request -> {
       if (handlerStarted.getCount() == 0) {
+        request.reply(encode(callbackEnded.getCount() == 0 ? "ended" : "running"));
         nextHandlerStarted.complete(null);
-        callbackEnded.await();
       } else {
-        Thread worker = Thread.currentThread();
         request.addCancelCallback(() -> {
           callbackStarted.countDown();
           nextHandlerStarted.completeOnTimeout(null, 300, TimeUnit.MILLISECONDS).join();
-          worker.interrupt();
           callbackEnded.countDown();
         });
         handlerStarted.countDown();
         callbackStarted.await();
+        request.reply(new byte[0]);
       }
-      request.reply(encode(String.valueOf(Thread.interrupted())));
     });
     var future = caller.gather(createOptions());
     handlerStarted.await();
     future.cancel(false);
 
-    assertEquals("false", decode(gatherOneReply(createOptions()).getPayload()));
+    assertEquals("ended", decode(gatherOneReply(createOptions()).getPayload()));
+  }
+
+  @Test
+  void cancelCallbackStopsTheServiceAndClosesTheClient() throws Exception {
+    CountDownLatch handlerStarted = new CountDownLatch(1);
+    CountDownLatch callbackEnded = new CountDownLatch(1);
+    server.serve(SERVICE, request -> {
+      request.addCancelCallback(() -> {
+        server.stopServing(SERVICE);
+        server.close();
+        callbackEnded.countDown();
+      });
+      handlerStarted.countDown();
+      callbackEnded.await();
+      request.reply(new byte[0]);
+    });
+    var future = caller.gather(createOptions());
+    handlerStarted.await();
+
+    future.cancel(false);
+
+    callbackEnded.await();
   }
 
   @Test

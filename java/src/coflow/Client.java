@@ -150,6 +150,13 @@ public final class Client implements AutoCloseable {
   private void stopRegistrations(String service, byte[] version, Duration timeout) {
     byte[] name = encodeText("service", service);
     long timeoutNanos = convertDuration("timeout", timeout);
-    handle.run(client -> Native.stopServing(client, name, version, timeoutNanos));
+    Runnable stop =
+        () -> handle.run(client -> Native.stopServing(client, name, version, timeoutNanos));
+    if (RequestHandle.isInCancelCallback()) {
+      // The native call would wait for a worker, which waits for this callback.
+      CompletableFuture.runAsync(stop, task -> new Thread(task, "coflow-stop").start());
+    } else {
+      stop.run();
+    }
   }
 }

@@ -48,7 +48,7 @@ final class ClientHandle {
       thread.setDaemon(false);
       thread.start();
     }
-    if (Native.isInCallback() || Native.isInHandler()) {
+    if (Native.isInCallback() || Native.isInHandler() || RequestHandle.isInCancelCallback()) {
       return; // It would wait for itself.
     }
     // A handler or a callback that has called System.exit never returns.

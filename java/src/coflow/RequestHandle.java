@@ -17,11 +17,13 @@ final class RequestHandle {
       "the handler dropped the request without an answer".getBytes(StandardCharsets.UTF_8);
   // By the address of each unanswered request that has a cancel callback.
   private static final Map<Long, CompletableFuture<Void>> CANCELLATIONS = new ConcurrentHashMap<>();
+  private static volatile Thread cancellationThread;
   // An answer waits for a native cancel callback. If that ran the application's code, a lock that
   // both need would deadlock them.
   private static final Executor CANCELLATION_EXECUTOR = Executors.newSingleThreadExecutor(task -> {
     Thread thread = new Thread(task, "coflow-cancellation");
     thread.setDaemon(true);
+    cancellationThread = thread;
     return thread;
   });
 
@@ -32,6 +34,10 @@ final class RequestHandle {
 
   RequestHandle(long address) {
     this.address = address;
+  }
+
+  static boolean isInCancelCallback() {
+    return Thread.currentThread() == cancellationThread;
   }
 
   /** Returns the address that the caller must answer, or 0 if the request has its answer. */
