@@ -14,7 +14,8 @@ The flow and its copy are orphans, which are erased after `orphan_retention`. No
 **Cause** By the code. `Receiver::ResumeHolding` creates a new `ReceivedCoflow`, whose first list makes `Inventory::OpenHolding` reopen the sealed holding until each second copy is confirmed again.
 After a restart, the lead has discarded the earlier report by then. Here the incarnation is the same, and the new view revokes nothing, so the lead still counts it.
 `MayHaveOtherManifest` is false, so the success names no digest for `RestoreAcceptedManifest`. `Inventory::RecordOutcome` then finds a success for an open holding, and discards its manifest.
-The holder's failure only widens the interval, which otherwise lasts as long as the check of all copies.
+The holder's failure only widens the interval, which otherwise lasts as long as the check of all copies. With no fault but a wrong file on the receiver for 6 s, 2 of 3 runs
+lost one of 60 coflows that completed around the reload.
 
 **Fix** Resume a sealed holding without reopening it, or reseal an unchanged manifest when the success arrives. K1942 has the same origin.
 
