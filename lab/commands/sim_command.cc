@@ -241,15 +241,12 @@ class SimCommand final : public Command {
   std::string performance_seeds_;
   PerformanceCampaignOptions performance_;
   std::string campaign_seeds_;
-  std::map<std::string, FaultMix> fault_mixes_{{"standard", FaultMix::kStandard},
-                                               {"power-loss", FaultMix::kPowerLoss},
-                                               {"long-outages", FaultMix::kLongOutages},
-                                               {"membership", FaultMix::kMembership},
-                                               {"durability", FaultMix::kDurability},
-                                               {"many-disks", FaultMix::kManyDisks},
-                                               {"rack-loss", FaultMix::kRackLoss},
-                                               {"failure-domains", FaultMix::kFailureDomains},
-                                               {"shards", FaultMix::kShards}};
+  std::map<std::string, FaultMix> fault_mixes_{
+      {"standard", FaultMix::kStandard},        {"power-loss", FaultMix::kPowerLoss},
+      {"long-outages", FaultMix::kLongOutages}, {"membership", FaultMix::kMembership},
+      {"durability", FaultMix::kDurability},    {"many-disks", FaultMix::kManyDisks},
+      {"rack-loss", FaultMix::kRackLoss},       {"failure-domains", FaultMix::kFailureDomains},
+      {"operations", FaultMix::kOperations},    {"shards", FaultMix::kShards}};
   std::string fault_mix_name_ = "standard";
   std::optional<unsigned> thread_count_;
   unsigned core_count_ = std::max(1U, std::thread::hardware_concurrency());

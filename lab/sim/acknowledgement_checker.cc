@@ -15,7 +15,8 @@ void AcknowledgementChecker::AddViolation(const std::string& check, const Coflow
 }
 
 void AcknowledgementChecker::RecordStatus(Coflow& coflow, Status status) {
-  coflow.is_complete |= status == Status::kComplete;
+  if (status == Status::kComplete && !std::exchange(coflow.is_complete, true) && handle_success_)
+    handle_success_(coflow);
   coflow.is_missed |= status == Status::kMissed;
   if (coflow.is_complete && coflow.is_missed)
     AddViolation("P2/conflict", coflow, "one client saw complete and another saw missed");
@@ -30,7 +31,10 @@ void AcknowledgementChecker::Submit(Coflow& coflow, HostId host, std::string_vie
       std::move(request), [this, &coflow, prefix, handler = std::move(handler)](NodeReply reply) {
         std::optional<Status> status;
         if (const auto* update = std::get_if<StatusUpdate>(&reply)) status = update->status;
-        if (const auto* data = std::get_if<FlowData>(&reply)) status = data->status;
+        if (const auto* data = std::get_if<FlowData>(&reply)) {
+          status = data->status;
+          CheckMissingFlows(coflow, *data);
+        }
         const auto* error = std::get_if<Error>(&reply);
         log_(fmt::format("{}: {} {}", prefix,
                          error != nullptr ? GetName(error->code)
@@ -43,22 +47,61 @@ void AcknowledgementChecker::Submit(Coflow& coflow, HostId host, std::string_vie
 }
 
 void AcknowledgementChecker::StoreCoflow(HostId lead, std::vector<ExpectedFlow> flows,
-                                         Duration timeout, uint64_t flow_bytes) {
+                                         Duration timeout, uint64_t flow_bytes,
+                                         std::optional<ExpectedFlow> straggler) {
   if (!cluster_.GetHost(lead).IsClientRunning()) return;
   const size_t index = coflows_.size();
+  const size_t prompt_flow_count = flows.size();
+  if (straggler) flows.push_back(*straggler);
+  const HostId receiver = flows.front().receiver;
   const CoflowSpec spec =
       cluster_.GetHost(lead).CreateSpec({.id = index, .timeout = timeout, .flows = flows}).value();
-  Coflow& coflow = coflows_.emplace_back(Coflow{index, lead, flows.front().receiver, spec,
-                                                flows.size(), flow_bytes, cluster_.GetTime()});
-  log_(fmt::format("coflow {} has the receiver {}", index, coflow.receiver));
+  Coflow& coflow = coflows_.emplace_back(
+      Coflow{.index = index,
+             .lead = lead,
+             .receiver = receiver,
+             .spec = spec,
+             .flow_count =
+                 static_cast<size_t>(std::ranges::count(flows, receiver, &ExpectedFlow::receiver)),
+             .flow_bytes = flow_bytes,
+             .start_time = cluster_.GetTime(),
+             .last_send_time = straggler ? kNever : cluster_.GetTime(),
+             .straggler = straggler});
+  log_(fmt::format("coflow {} has the receiver {} and the key {:x}", index, receiver,
+                   ComputeKey(spec)));
   Submit(coflow, lead, "Open", OpenRequest{spec, flows, /*watch=*/true});
-  for (const ExpectedFlow& flow : flows) {
-    Submit(coflow, flow.sender, "Send",
-           MakeSendRequest(spec, flow.id, coflow.GetContent(flow.id), flow.receiver),
-           [this, &coflow](const NodeReply& reply) {
-             if (!std::holds_alternative<Error>(reply)) RecordStatus(coflow, Status::kComplete);
-           });
+  for (const ExpectedFlow& flow : std::span(flows).first(prompt_flow_count))
+    SubmitSend(coflow, flow);
+}
+
+void AcknowledgementChecker::SendStraggler(size_t index) {
+  Coflow& coflow = coflows_[index];
+  if (!coflow.straggler || coflow.last_send_time != kNever) return;
+  coflow.last_send_time = cluster_.GetTime();
+  SubmitSend(coflow, *coflow.straggler);
+}
+
+void AcknowledgementChecker::SubmitSend(Coflow& coflow, const ExpectedFlow& flow) {
+  Submit(coflow, flow.sender, "Send",
+         MakeSendRequest(coflow.spec, flow.id, coflow.GetContent(flow.id), flow.receiver),
+         [this, &coflow](const NodeReply& reply) {
+           if (!std::holds_alternative<Error>(reply)) RecordStatus(coflow, Status::kComplete);
+         });
+}
+
+void AcknowledgementChecker::ReadFlow(size_t index, FlowId id) {
+  Coflow& coflow = coflows_[index];
+  Submit(coflow, coflow.receiver, "Read of one flow", ReadRequest{coflow.spec, {id}});
+}
+
+void AcknowledgementChecker::CheckMissingFlows(Coflow& coflow, const FlowData& data) {
+  for (const FlowId id : data.missing_flows) {
+    if (!coflow.delivered_flows.contains(id)) continue;
+    AddViolation("P1/false-missing", coflow,
+                 fmt::format("Read names flow {} as missing, which an earlier one returned", id));
   }
+  if (!data.status) return;
+  for (const StoredFlow& flow : data.flows) coflow.delivered_flows.insert(flow.id);
 }
 
 void AcknowledgementChecker::CheckFlows(const Coflow& coflow, const FlowData& data) {

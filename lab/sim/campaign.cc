@@ -14,6 +14,7 @@
 #include "sim/failure_domain_run.h"
 #include "sim/frame_format.h"
 #include "sim/membership_operator.h"
+#include "sim/operations_run.h"
 #include "sim/recovery_operator.h"
 #include "sim/scripted_gather_job.h"
 #include "sim/scripted_job.h"
@@ -418,6 +419,7 @@ SeedReport RunScenario(Scenario scenario, std::ostream* log) {
 SeedReport RunSeed(uint64_t seed, FaultMix fault_mix, std::ostream* log) {
   if (fault_mix == FaultMix::kDurability) return RunDurabilitySeed(seed, log);
   if (fault_mix == FaultMix::kFailureDomains) return RunFailureDomainSeed(seed, log);
+  if (fault_mix == FaultMix::kOperations) return RunOperationsSeed(seed, log);
   if (fault_mix == FaultMix::kShards) return RunShardSeed(seed, log);
   return RunScenario(GenerateScenario(seed, fault_mix), log);
 }

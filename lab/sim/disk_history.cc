@@ -27,6 +27,11 @@ DiskHistory::DiskHistory(SimulatedCluster& cluster, std::function<void(std::stri
     cluster.GetHost(host).SetDiskObserver(this);
 }
 
+std::set<CopyId> DiskHistory::ReadCurrentFlows(HostId host) {
+  Disk disk{host, cluster_.GetHost(host).GetFileSystem().TakeSnapshot(), handed_over_copies_[host]};
+  return disk.GetContents().flows;
+}
+
 DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
   Checkpoint& checkpoint = checkpoints_.emplace_back(
       Checkpoint{.time = cluster_.GetTime(), .omitted_hosts = omitted_hosts_});

@@ -43,6 +43,9 @@ class DiskHistory final : private DiskObserver {
   // a fact of the coflow, in a run with a second disk fault.
   [[nodiscard]] bool IsBeyondFaultModel(CoflowKey key);
 
+  // The flows and copies that the disk of `host` has now, without those that it has handed over.
+  [[nodiscard]] std::set<CopyId> ReadCurrentFlows(HostId host);
+
   [[nodiscard]] bool HasRecovered(HostId host, Time start_time, Time end_time = kNever) const;
   [[nodiscard]] bool HasDiskFault() const { return !replaced_disks_.empty(); }
   [[nodiscard]] bool HasDiskFault(HostId host) const { return replaced_disks_.contains(host); }

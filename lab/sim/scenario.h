@@ -81,10 +81,12 @@ enum class FaultMix : uint8_t {
   // The standard faults on hosts with labels. Each disk fault strikes a whole rack, and some
   // partitions cut off a zone. No flow may be lost.
   kRackLoss,
-  // These three have no Scenario; see durability_run.h, failure_domain_run.h and shard_run.h.
+  // These have no Scenario; see durability_run.h, failure_domain_run.h, operations_run.h and
+  // shard_run.h.
   kDurability,
   kFailureDomains,
   kShards,
+  kOperations,
 };
 
 // A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,

@@ -23,6 +23,7 @@ SEED_COUNTS = {
     "membership": 5_000,
     "rack-loss": 5_000,
     "failure-domains": 5_000,
+    "operations": 5_000,
     "shards": 5_000,
 }
 BATCH_SIZE = 25
