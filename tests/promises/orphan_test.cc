@@ -539,6 +539,32 @@ TEST_F(OrphanTest, EmptyDiskKeepsTheCopyOfACoflowFromBeforeItsFirstContactWithTh
   ExpectOrphans(sender, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
 }
 
+TEST_F(OrphanTest, MirrorOfARepeatedSendIsKeptAfterEveryDiskWasLost) {
+  Coflow coflow = StoreFlows(1, kFlowBytes);
+  for (HostId host = 0; host <= sender; ++host) LoseHost(host);
+  StartHosts({0, 1, 2, 3, 4, 5});
+  cluster->RunFor(10s);
+  cluster->GetFabric().Partition({4, sender});
+  Send(coflow, coflow.flows[0], kFlowBytes);
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(4).GetMetrics().held_copies > 0; }));
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(60s);
+  ExpectOrphans(4, coflow, 1, kFlowBytes, OrphanCause::kUnknownToReceiver);
+}
+
+// K1930.
+TEST_F(OrphanTest, MirrorIsErasedIfItsSenderOnlyMissedTheRestartOfTheLead) {
+  cluster->GetFabric().Partition({4, sender});
+  Restart(0);
+  cluster->RunFor(1s);
+  Coflow coflow = Launch(0, {.timeout = 5s, .flows = {{0, 0, sender}}}, kFlowBytes);
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(4).GetMetrics().held_copies > 0; }));
+  cluster->RunFor(2min);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(60s);
+  EXPECT_EQ(cluster->SumMetrics().held_copies, 0);
+}
+
 // K1702.
 TEST_F(OrphanTest, RestoredReceiverKeepsFlowsWhoseManifestsItsDeputyHasErased) {
   StartWithOptions({.copy_retention = 60s});

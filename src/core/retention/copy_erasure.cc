@@ -205,7 +205,8 @@ size_t CopyStore::EraseUnusedSlice(CoflowKey key, HostId receiver, size_t max_co
 }
 
 bool CopyStore::IsReceiverContinuous(CoflowKey key, HostId receiver) {
-  return ExportReceiverState(key, receiver) && continuity_.ListEarlierPositions(receiver).empty();
+  return IsInCurrentGeneration(key, receiver) && continuity_.ExportState(receiver) &&
+         continuity_.ListEarlierPositions(receiver).empty();
 }
 
 bool CopyStore::MayRepeatLostSend(const CopySet& set) const {
@@ -231,6 +232,10 @@ void CopyStore::ConfirmCopies(CoflowKey key, HostId receiver) {
   if (IsOrphaned(key, receiver)) orphans_.RemoveEntry({key, receiver});
 }
 
+void CopyStore::MarkUnconfirmed(CoflowKey key, HostId receiver) {
+  if (CopySet* set = FindSet(key, receiver)) set->is_unconfirmed_send = true;
+}
+
 bool CopyStore::MarkOrphaned(CoflowKey key, HostId receiver, OrphanCause cause) {
   CopySet* set = receiver == services_.options.host ? nullptr : FindSet(key, receiver);
   if (set == nullptr) return false;
@@ -241,8 +246,12 @@ bool CopyStore::MarkOrphaned(CoflowKey key, HostId receiver, OrphanCause cause) 
   return true;
 }
 
+// The partner evaluates MayRepeatLostSend itself, because a contact with the lead can end that
+// doubt.
 std::optional<ReceiverState> CopyStore::ExportReceiverState(CoflowKey key, HostId receiver) {
-  return IsInCurrentGeneration(key, receiver) ? continuity_.ExportState(receiver) : std::nullopt;
+  const CopySet* set = FindSet(key, receiver);
+  if (set == nullptr || set->generation != continuity_.GetGeneration(receiver)) return std::nullopt;
+  return continuity_.ExportState(receiver);
 }
 
 }  // namespace coflow

@@ -210,7 +210,10 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
     if (!sink.offer.time_left) copies_.MarkIdle(key, record.receiver);
     const CopyId id = MakeCopyId(key, record.receiver, attempt);
     copies_.NoteSource(id, sink.source);
-    if (sink.source != record.receiver) on_mirrored_(record.receiver);
+    if (sink.source != record.receiver) {
+      copies_.MarkUnconfirmed(key, record.receiver);
+      on_mirrored_(record.receiver);
+    }
     return log_.WaitUntilDurable(0s, [this, id, group = sink.group] { HandleSync(id, group); });
   }
   if (const ManifestFlow* flow = FindMissingFlow(key, attempt)) {

@@ -101,6 +101,8 @@ class CopyStore {
   void HandleHandover(HostId receiver, const CopyHandoverFrame& frame);
   // The current incarnation of `receiver` has shown that it has or needs flows of the coflow.
   void ConfirmCopies(CoflowKey key, HostId receiver);
+  // Another holder has mirrored a copy to this host, which may be that of an unconfirmed Send.
+  void MarkUnconfirmed(CoflowKey key, HostId receiver);
   // Returns false if this host has no such copies.
   bool MarkOrphaned(CoflowKey key, HostId receiver, OrphanCause cause);
   // Returns the number of copies that it has erased.
@@ -195,8 +197,9 @@ class CopyStore {
     uint64_t total_size = 0;
     // The lowest of the copies, or that of the last confirmation; see ReceiverContinuity.
     uint32_t generation = UINT32_MAX;
-    bool is_unconfirmed_send = false;  // A Send has created it, and no confirmation has followed.
-    Time change_time;                  // Of the last new or renewed copy.
+    // A Send or a mirror has created it, and no confirmation has followed.
+    bool is_unconfirmed_send = false;
+    Time change_time;  // Of the last new or renewed copy.
     Timer idle_timer;
   };
 
