@@ -433,8 +433,7 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
 
 void Repairer::RecordHolder(Holding& holding, const ManifestFlow& flow, HostId holder) {
   if (flow.holder == holder) return;
-  if (flow.holder != services_.options.host)
-    surplus_notices_[flow.holder] = ++surplus_notice_count_;
+  NoteSurplus(flow.holder);
   holding.manifest->SetHolder(flow, holder);
   // After a restart, the same host must get the offer, since it has a prefix of the copy.
   if (holding.state == HoldingState::kOpen && flow.state == FlowState::kStored &&
@@ -491,6 +490,7 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   }
   Task& task = CreateTask(queued.id, holder, queued.refusal_count);
   if (candidate) candidates_[queued.id] = holder;
+  task.may_add_copy = candidate.has_value();
   if (flow->state != FlowState::kStored) return task.retry.Start(holder, 0s, Urgency::kBackground);
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
   if (task.is_first_copy) offer.time_left = holding->deadline - services_.now;
@@ -540,8 +540,9 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
     if (flow == nullptr || flow->state == FlowState::kStored) return;
     if (flow->holder == peer) MarkLost(*holding, *flow);
   } else if (frame.result == CopyResult::kRefused) {
+    task.may_add_copy = false;
     // Only its result may be lost.
-    if (peers_.IsUnreachable(peer)) surplus_notices_[peer] = ++surplus_notice_count_;
+    if (peers_.IsUnreachable(peer)) NoteSurplus(peer);
     return task.retry.Start(peer,
                             task.refusal_count < RepairTuning::kMaxPromptRefusalCount
                                 ? 0s
@@ -571,6 +572,12 @@ void Repairer::FinishTask(CoflowKey key, FlowId flow_id) {
   if (found == tasks_.end()) return;
   const HostId holder = found->second.holder;
   const QueueId queue_id{holder, found->second.is_first_copy};
+  if (const Holding* holding = found->second.may_add_copy ? inventory_.FindHolding(key) : nullptr) {
+    const ManifestFlow* flow = FindFlow({key, flow_id}).second;
+    // A restored or suspended holding can choose its holders again.
+    if (holding->state <= HoldingState::kSuspended || (flow != nullptr && flow->holder != holder))
+      NoteSurplus(holder);
+  }
   tasks_.erase(found);
   copy_sender_.CancelCopy(holder, services_.options.host, key, flow_id);
   --queues_[queue_id].task_count;

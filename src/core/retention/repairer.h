@@ -114,6 +114,7 @@ class Repairer {
     bool is_first_copy = false;
     uint32_t refusal_count = 0;
     bool is_routine = false;           // Nothing suggests that the holder lacks its copy.
+    bool may_add_copy = false;         // `holder` is a candidate, and has not refused.
     std::optional<Handover> handover;  // `holder` is then not yet in the manifest.
     Retry retry;  // Repeats a request, or delays the next offer after a refusal.
   };
@@ -157,6 +158,8 @@ class Repairer {
                      uint32_t refusal_count);
   void AcknowledgeHandover(Handover handover);
   void ConfirmSurplusCopies();
+  // `holder` may have a copy that no manifest names, so its next heartbeat gets a notice.
+  void NoteSurplus(HostId holder);
   void SendHandoverAck(const Handover& handover);
   void HandleTimeout(Id id);
 

@@ -76,6 +76,8 @@ void Repairer::SendHandoverAck(const Handover& handover) {
 void Repairer::HandleSurplusQuery(HostId source, const CopyHandoverFrame& frame) {
   if (!is_started_) return;
   const Holding* current = inventory_.FindHolding(frame.key);
+  // It chooses its holders again when it resumes, so `source` must repeat the query.
+  if (current != nullptr && current->state <= HoldingState::kSuspended) return;
   const ManifestFlow* listed = current != nullptr && current->NeedsCopies()
                                    ? current->manifest->FindFlow(frame.attempt.flow_id)
                                    : nullptr;
@@ -101,6 +103,10 @@ void Repairer::HandleSurplusQuery(HostId source, const CopyHandoverFrame& frame)
   // Release 0.7.0 would go on counting the source as the partner of its mirror.
   if (!placement_.IsMisplaced(holder) && peers_.HasCapability(holder, Capability::kSurplusCopies))
     OfferHandover(*FindFlow(id).first, *listed, {source, frame}, holder, 0);
+}
+
+void Repairer::NoteSurplus(HostId holder) {
+  if (holder != services_.options.host) surplus_notices_[holder] = ++surplus_notice_count_;
 }
 
 void Repairer::SendSurplusNotice(HostId holder) {
