@@ -59,6 +59,24 @@ TEST_P(CampaignVariantTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
   ExpectNoViolations(FaultMix::kPowerLoss);
 }
 
+// K1931. A receiver restarts before the success, and then chooses another holder.
+TEST(SurplusCampaignTest, HolderThatAnUnsealedManifestHasForgottenFreesItsCopy) {
+  for (const uint64_t seed : {175, 353}) {
+    const SeedReport report = RunSeed(seed, FaultMix::kOperations);
+    EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+// Release 0.7.0 fails these with the bugs of journal/operations-campaign.md.
+using OperationsCampaignTest = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, OperationsCampaignTest, testing::Values(3, 12, 27, 41, 44, 53));
+
+TEST_P(OperationsCampaignTest, SuccessesGaugesAndOrphansAgreeWithTheDisks) {
+  const SeedReport report = RunSeed(GetParam(), FaultMix::kOperations);
+  EXPECT_THAT(report.violations.examples, testing::IsEmpty());
+  EXPECT_GT(report.complete_count, 5U);
+}
+
 using DomainCampaignTest = testing::TestWithParam<uint64_t>;
 INSTANTIATE_TEST_SUITE_P(Seeds, DomainCampaignTest, testing::Range<uint64_t>(1, 7));
 
