@@ -11,4 +11,7 @@ about one in several restarts. 0.7.0 has it too.
 
 **Cause.** `OwnRecord::Store` waits for `renewal_deadline_` only while there is no registration at all. The first renewal publishes a record without the others, and nothing in it says that more may follow.
 
-**Tests.** Script: `operations/restart_makes_served_shards_absent`.
+**A second case, with another cause.** All hosts of a small cluster file restart, or its only host, while joiners keep serving. For up to about a second, the listed hosts give `kNotFound` for the joiners' shards.
+`DirectoryLoader` counts the directory as loaded once every listed peer is verified, and only a founder among joiners waits for other hosts to contact it. 0.7.0 has it too.
+
+**Tests.** Scripts: `operations/restart_makes_served_shards_absent`, and `operations/restarted_listed_hosts_miss_joiners_shards`, also with `--listed-count 1`.
