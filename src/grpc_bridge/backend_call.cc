@@ -28,6 +28,8 @@ grpc::StatusCode ConvertHttpStatus(int http_status) {
       return grpc::PERMISSION_DENIED;
     case 404:
       return grpc::UNIMPLEMENTED;
+    case 431:  // Request Header Fields Too Large, which that table omits. grpc-java sends it.
+      return grpc::RESOURCE_EXHAUSTED;
     case 429:
     case 502:
     case 503:
@@ -141,8 +143,9 @@ BackendResult ConvertStreamError(uint32_t error_code) {
   switch (error_code) {
     case NGHTTP2_REFUSED_STREAM:
       return {.status = {grpc::UNAVAILABLE, message}, .is_unprocessed = true};
+    // A server sends it when it stops, as grpc-java does, or once the call's deadline has passed.
     case NGHTTP2_CANCEL:
-      return {{grpc::CANCELLED, message}};
+      return {{grpc::UNAVAILABLE, message}};
     case NGHTTP2_ENHANCE_YOUR_CALM:
       return {{grpc::RESOURCE_EXHAUSTED, message}};
     case NGHTTP2_INADEQUATE_SECURITY:

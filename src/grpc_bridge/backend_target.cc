@@ -7,6 +7,11 @@
 namespace coflow {
 namespace {
 
+// A server whose machine or link is lost sends no FIN or RST. Its connections fail once it has
+// acknowledged nothing for this long. The kernel of a server that only hangs still acknowledges.
+constexpr int kBackendUserTimeoutMs = 8000;
+constexpr int kBackendKeepaliveSeconds = 2;
+
 Result<ipc::Descriptor> ConnectTcpSocket(const SocketAddress& address, Time deadline) {
   ipc::Descriptor connection(
       socket(address.GetFamily(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
@@ -22,8 +27,14 @@ Result<ipc::Descriptor> ConnectTcpSocket(const SocketAddress& address, Time dead
   }
   if (error_number != 0)
     return ipc::MakeSystemError(error_number, "cannot connect to " + FormatAddress(address));
-  const int is_enabled = 1;
-  setsockopt(connection.Get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(connection.Get(), level, name, &value, sizeof value);
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kBackendUserTimeoutMs);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kBackendKeepaliveSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kBackendKeepaliveSeconds);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   return connection;
 }
 

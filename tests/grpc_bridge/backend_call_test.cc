@@ -1,6 +1,7 @@
 #include "grpc_bridge/backend_call.h"
 
 #include <gtest/gtest.h>
+#include <nghttp2/nghttp2.h>
 
 #include <random>
 
@@ -33,6 +34,16 @@ TEST(BackendResponseTest, ResponseWithoutAValidStatusIsAnError) {
       {{{"grpc-status", "17"}}, grpc::UNKNOWN}, {{{"grpc-status", "-1"}}, grpc::UNKNOWN}};
   for (const auto& [headers, expected_code] : cases)
     EXPECT_EQ(ParseResponse(headers, message).status.error_code(), expected_code);
+}
+
+TEST(BackendResponseTest, HttpStatusForLargeHeadersIsResourceExhausted) {
+  EXPECT_EQ(ParseResponse({{":status", "431"}}, "").status.error_code(), grpc::RESOURCE_EXHAUSTED);
+}
+
+TEST(BackendResponseTest, StreamThatTheServerCancelsIsUnavailable) {
+  const BackendResult result = ConvertStreamError(NGHTTP2_CANCEL);
+  EXPECT_EQ(result.status.error_code(), grpc::UNAVAILABLE);
+  EXPECT_FALSE(result.is_unprocessed);
 }
 
 TEST(BackendResponseTest, StatusIsDecodedAndKeepsMalformedEscapes) {
