@@ -103,6 +103,8 @@ const RequestHeader& ServiceRunner::GetHeader(const Request& request) {
   return *request.state_->header;
 }
 
+void ServiceRunner::ClearHeader(const Request& request) { *request.state_->header = {}; }
+
 void ServiceRunner::RecordNestedGather(const Request& parent, const GatherRequest& gather,
                                        const DaemonConnection& connection) {
   Request::State& state = *parent.state_;

@@ -85,6 +85,9 @@ class ServiceRunner final : public BlockingTask,
   static uint64_t GetCallId(const Request& request);
   static const ServiceCall& GetCall(const Request& request);
   static const RequestHeader& GetHeader(const Request& request);
+  // The gathers that are nested in `request` then inherit neither its metadata nor its shard id.
+  // No other thread may be using `request`.
+  static void ClearHeader(const Request& request);
   // Call it before `connection` submits `gather`, which is nested in `parent`. If the parent's node
   // cannot see that gather, the answer tells it which versions the gather may have used.
   static void RecordNestedGather(const Request& parent, const GatherRequest& gather,

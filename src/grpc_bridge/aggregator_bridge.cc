@@ -32,15 +32,16 @@ struct AggregatorBridge::IncomingCall {
 };
 
 Result<std::unique_ptr<AggregatorBridge>> AggregatorBridge::Create(
-    Client& client, const std::filesystem::path& path) {
+    Client& client, const CallTable& parent_calls, const std::filesystem::path& path) {
   auto listener = Listener::Open(path);
   if (!listener) return tl::unexpected(listener.error());
   if (chmod(path.c_str(), 0600) != 0) return ipc::MakeSystemError(errno, "chmod " + path.string());
-  return std::make_unique<AggregatorBridge>(client, std::move(*listener));
+  return std::make_unique<AggregatorBridge>(client, parent_calls, std::move(*listener));
 }
 
-AggregatorBridge::AggregatorBridge(Client& client, std::unique_ptr<Listener> listener)
-    : client_(client), listener_(std::move(listener)) {
+AggregatorBridge::AggregatorBridge(Client& client, const CallTable& parent_calls,
+                                   std::unique_ptr<Listener> listener)
+    : client_(client), parent_calls_(parent_calls), listener_(std::move(listener)) {
   grpc::ServerBuilder builder;
   builder.RegisterService(&service_);
   builder.SetMaxReceiveMessageSize(kMaxGatherRequestBytes);
@@ -146,7 +147,7 @@ void AggregatorBridge::StartCall(IncomingCall& call) {
   std::shared_ptr<void> token = calls_.AddCall();
   if (!token) return call.writer->Fail({grpc::UNAVAILABLE, "the bridge is stopping"});
   call.writer->HoldToken(std::move(token));
-  call.gather = StartGatherCall(client_, call.request, call.writer);
+  call.gather = StartGatherCall(client_, parent_calls_, call.request, call.writer);
 }
 
 }  // namespace coflow

@@ -12,6 +12,7 @@
 #include "coflow/client.h"
 #include "coflow_gather.grpc.pb.h"
 #include "grpc_bridge/call_counter.h"
+#include "grpc_bridge/call_table.h"
 #include "grpc_bridge/completion_loop.h"
 #include "grpc_bridge/connection_relay.h"
 #include "runtime/credentials.h"
@@ -23,8 +24,10 @@ namespace coflow {
 class AggregatorBridge {
  public:
   static Result<std::unique_ptr<AggregatorBridge>> Create(Client& client,
+                                                          const CallTable& parent_calls,
                                                           const std::filesystem::path& path);
-  AggregatorBridge(Client& client, std::unique_ptr<Listener> listener);
+  AggregatorBridge(Client& client, const CallTable& parent_calls,
+                   std::unique_ptr<Listener> listener);
   // Removes the socket, refuses new calls with UNAVAILABLE, and waits for the running ones.
   ~AggregatorBridge();
 
@@ -37,6 +40,7 @@ class AggregatorBridge {
   void StartCall(IncomingCall& call);
 
   Client& client_;
+  const CallTable& parent_calls_;
   std::unique_ptr<Listener> listener_;
   const ClientAuthenticator authenticator_;
   CallCounter calls_;

@@ -18,6 +18,11 @@ bool WatchDescriptor(const ipc::Descriptor& epoll, int operation, int descriptor
   return epoll_ctl(epoll.Get(), operation, descriptor, &event) == 0;
 }
 
+BackendResult MakeUnreachableResult() {
+  return {.status = {grpc::UNAVAILABLE, "the shard's bridge cannot connect to its --backend"},
+          .is_unprocessed = true};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<BackendPool>> BackendPool::Create(BackendTarget target) {
@@ -71,6 +76,13 @@ void BackendPool::CancelCall(const std::shared_ptr<Call>& call) {
   DispatchCalls(std::move(lock));
 }
 
+uint64_t BackendPool::AdvanceGeneration() {
+  std::unique_lock lock(mutex_);
+  const uint64_t generation = ++generation_;
+  DispatchCalls(std::move(lock));
+  return generation;
+}
+
 void BackendPool::ExpireCalls() {
   std::unique_lock lock(mutex_);
   const Time now = Clock::now();
@@ -119,6 +131,11 @@ void BackendPool::UpdateSlot(int socket) {
 }
 
 void BackendPool::DispatchCalls(std::unique_lock<std::mutex> lock) {
+  std::erase_if(waiting_calls_, [&](const std::shared_ptr<Call>& call) {
+    const bool is_refused = state_ == BackendState::kUnreachable || call->generation != generation_;
+    if (is_refused) results_.emplace_back(call, MakeUnreachableResult());
+    return is_refused;
+  });
   while (!waiting_calls_.empty() && !idle_sockets_.empty()) {
     const int socket = idle_sockets_.back();
     idle_sockets_.pop_back();
@@ -128,14 +145,6 @@ void BackendPool::DispatchCalls(std::unique_lock<std::mutex> lock) {
     ++slot.call->attempt_count;
     slot.connection->StartCall(slot.call->request);
     UpdateSlot(socket);
-  }
-  for (; !waiting_calls_.empty() && state_ == BackendState::kUnreachable;
-       waiting_calls_.pop_front()) {
-    results_.emplace_back(
-        std::move(waiting_calls_.front()),
-        BackendResult{
-            .status = {grpc::UNAVAILABLE, "the shard's bridge cannot connect to its --backend"},
-            .is_unprocessed = true});
   }
   if (!waiting_calls_.empty()) connection_needed_.notify_one();
   auto results = std::exchange(results_, {});

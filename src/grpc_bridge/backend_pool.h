@@ -28,6 +28,7 @@ class BackendPool {
     BackendRequest request;
     // Runs once, on any thread, without the pool's mutex.
     std::function<void(BackendResult)> on_result;
+    uint64_t generation = 0;  // See AdvanceGeneration.
     int attempt_count = 0;
   };
 
@@ -41,6 +42,9 @@ class BackendPool {
   void StartCall(std::shared_ptr<Call> call);
   // Does nothing if `call` has ended.
   void CancelCall(const std::shared_ptr<Call>& call);
+  // From now on, a call of an earlier generation ends as unprocessed instead of being sent or
+  // repeated. Returns the new generation; the first one is 0.
+  uint64_t AdvanceGeneration();
   // Ends the running calls whose deadline has passed. Call it periodically.
   void ExpireCalls();
   [[nodiscard]] BackendState GetState() const { return state_; }
@@ -73,6 +77,7 @@ class BackendPool {
   std::mutex mutex_;
   std::condition_variable connection_needed_;
   bool is_stopping_ = false;
+  uint64_t generation_ = 0;
   std::map<int, Slot> slots_;      // By socket.
   std::vector<int> idle_sockets_;  // The last one was used last.
   std::deque<std::shared_ptr<Call>> waiting_calls_;

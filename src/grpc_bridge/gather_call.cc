@@ -1,5 +1,8 @@
 #include "grpc_bridge/gather_call.h"
 
+#include <absl/strings/numbers.h>
+
+#include "grpc_bridge/call_metadata.h"
 #include "grpc_bridge/gather_messages.h"
 
 namespace coflow {
@@ -61,15 +64,26 @@ class GatherCall : public std::enable_shared_from_this<GatherCall> {
   std::optional<v1::GatherUpdate> last_update_;
 };
 
+std::optional<Request> FindParentCall(const CallTable& calls, const grpc::ServerContext& context) {
+  const auto& metadata = context.client_metadata();
+  const auto pair = metadata.find({kCallIdKey.data(), kCallIdKey.size()});
+  uint64_t id = 0;
+  if (pair == metadata.end() || !absl::SimpleAtoi({pair->second.data(), pair->second.size()}, &id))
+    return std::nullopt;
+  return calls.FindCall(id);
+}
+
 }  // namespace
 
-GatherHandle StartGatherCall(Client& client, v1::GatherRequest& request,
-                             std::shared_ptr<ResponseWriter> writer) {
-  const Result<GatherOptions> options = BuildGatherOptions(request, writer->GetContext());
+GatherHandle StartGatherCall(Client& client, const CallTable& parent_calls,
+                             v1::GatherRequest& request, std::shared_ptr<ResponseWriter> writer) {
+  Result<GatherOptions> options = BuildGatherOptions(request, writer->GetContext());
   if (!options) {
     writer->Fail(DecodeStatus(options.error()).status);
     return {};
   }
+  const std::optional<Request> parent = FindParentCall(parent_calls, writer->GetContext());
+  if (parent) options->parent = &*parent;
   const auto call = std::make_shared<GatherCall>(client, *options, std::move(writer));
   return client.GatherAsync(
       *options, [call](Reply reply) { call->HandleReply(std::move(reply)); },

@@ -79,16 +79,6 @@ void AddBridgeFlags(CLI::App& app, BridgeOptions& options) {
   app.footer("SIGTERM and SIGINT stop the bridge once its running calls are answered.");
 }
 
-// An update that fails changes nothing.
-void ApplyServiceUpdates(ServiceUpdateReader& updates, ShardBridge& shard) {
-  for (const Result<ServiceUpdate>& update : updates.ReadUpdates()) {
-    const Result<> applied = update.and_then(
-        [&](const ServiceUpdate& value) { return shard.ApplyServiceUpdate(value); });
-    applied ? LogEvent(spdlog::level::info, "updated", "the registration has changed")
-            : LogEvent(spdlog::level::err, "update_failed", applied.error().message);
-  }
-}
-
 // Returns at a stop signal, or if the service cannot be registered. `shard` may be null.
 Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard, ServiceUpdateReader& updates) {
   while (true) {
@@ -96,11 +86,13 @@ Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard, ServiceUpdate
       if (updated.error().code != ErrorCode::kUnavailable) return updated;
       LogEvent(spdlog::level::warn, "registration_failed", updated.error().message);
     }
-    std::array events{pollfd{signal_descriptor, POLLIN}, pollfd{updates.GetDescriptor(), POLLIN},
+    const bool accepts_updates = shard != nullptr && !shard->HasQueuedUpdates();
+    std::array events{pollfd{signal_descriptor, POLLIN},
+                      pollfd{accepts_updates ? updates.GetDescriptor() : -1, POLLIN},
                       pollfd{shard ? shard->GetDescriptor() : -1, POLLIN}};
     poll(events.data(), events.size(), shard && shard->NeedsPolling() ? kShardPollIntervalMs : -1);
     if (events[0].revents != 0) return {};
-    if (events[1].revents != 0 && shard != nullptr) ApplyServiceUpdates(updates, *shard);
+    if (accepts_updates && events[1].revents != 0) shard->QueueUpdates(updates.ReadUpdates());
   }
 }
 
@@ -126,11 +118,13 @@ Result<> RunBridge(BridgeOptions options) {
                           : Client::StartEmbedded(options.node, client_options);
   if (!client) return tl::unexpected(client.error());
   (*client)->AllowConcurrentNotices();  // A notice uses only the thread-safe ResponseWriter.
+  CallTable parent_calls;
   // The shard's bridge stops first, because its backend may gather through the aggregator's.
   Result<std::unique_ptr<AggregatorBridge>> aggregator;
   Result<std::unique_ptr<ShardBridge>> shard;
   if (!options.listen_path.empty()) {
-    aggregator = AggregatorBridge::Create(**client, options.listen_path);
+    options.shard.parent_calls = &parent_calls;
+    aggregator = AggregatorBridge::Create(**client, parent_calls, options.listen_path);
     if (!aggregator) return tl::unexpected(aggregator.error());
     LogEvent(spdlog::level::info, "listening", options.listen_path.string());
   }

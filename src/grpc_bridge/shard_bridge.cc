@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/gather_requests.h"
+#include "client/service_runner.h"
 #include "grpc_bridge/call_metadata.h"
 #include "runtime/log.h"
 
@@ -26,6 +27,19 @@ Result<> AddCallMetadata(const Request& request, Metadata& metadata) {
   metadata.emplace_back("coflow-caller-uid", std::to_string(request.GetCallerUid()));
   metadata.emplace_back("coflow-id", std::to_string(request.GetCoflowId()));
   return {};
+}
+
+// `result` becomes ready when the returned callback runs.
+Callback<> MakeResultCallback(std::future<Result<>>& result) {
+  const auto promise = std::make_shared<std::promise<Result<>>>();
+  result = promise->get_future();
+  return [promise](Result<> value) { promise->set_value(std::move(value)); };
+}
+
+// The daemon may be down, and the caller must go on handling signals.
+std::optional<Result<>> PollResult(std::future<Result<>>& result) {
+  if (result.wait_for(kRegistrationPollInterval) != std::future_status::ready) return std::nullopt;
+  return result.get();
 }
 
 }  // namespace
@@ -65,22 +79,20 @@ Result<> ShardBridge::UpdateRegistration() {
   backend_->ExpireCalls();
   ipc::ClearEvent(GetDescriptor());
   const BackendState state = backend_->GetState();
-  // Without shards, a new registration would get the calls by host.
-  const bool has_given_up_shards =
-      serve_request_.has_shard_ids && serve_request_.options.shard_ids.empty();
-  if (state == BackendState::kReachable && !is_serving_ && !registration_.valid() &&
-      !has_given_up_shards) {
-    const auto registered = std::make_shared<std::promise<Result<>>>();
-    registration_ = registered->get_future();
+  ApplyQueuedUpdates();
+  if (state == BackendState::kReachable && NeedsRegistration() && !registration_.valid() &&
+      !update_result_.valid()) {
     client_.ServeAsync(
-        options_.service, [this](const Request& request) { StartCall(request); },
-        serve_request_.options,
-        [registered](Result<> result) { registered->set_value(std::move(result)); });
+        options_.service,
+        [this, generation = generation_](const Request& request) {
+          StartCall(request, generation);
+        },
+        serve_request_.options, MakeResultCallback(registration_));
   }
   if (registration_.valid()) {
-    // The daemon may be down, and the caller must go on handling signals.
-    if (registration_.wait_for(kRegistrationPollInterval) != std::future_status::ready) return {};
-    if (auto served = registration_.get(); !served) return HandleRefusal(served.error());
+    const std::optional<Result<>> served = PollResult(registration_);
+    if (!served) return {};
+    if (!*served) return HandleRefusal(served->error());
     unconfirmed_updates_.clear();
     is_serving_ = true;
     LogEvent(spdlog::level::info, "serving",
@@ -93,22 +105,63 @@ Result<> ShardBridge::UpdateRegistration() {
              fmt::format("service {} is unregistered until backend {} accepts a connection",
                          options_.service, options_.backend));
   }
+  ReportUpdates();
   return {};
 }
 
-Result<> ShardBridge::ApplyServiceUpdate(const ServiceUpdate& update) {
-  if (!is_serving_ && unconfirmed_updates_.size() >= kMaxUnconfirmedUpdateCount) {
+// Without shards, a new registration would get the calls by host.
+bool ShardBridge::NeedsRegistration() const {
+  return !is_serving_ &&
+         !(serve_request_.has_shard_ids && serve_request_.options.shard_ids.empty());
+}
+
+void ShardBridge::QueueUpdates(const std::vector<Result<ServiceUpdate>>& updates) {
+  queued_updates_.insert(queued_updates_.end(), updates.begin(), updates.end());
+}
+
+void ShardBridge::ApplyQueuedUpdates() {
+  for (; HasQueuedUpdates() && !registration_.valid(); queued_updates_.pop_front()) {
+    const Result<ServiceUpdate>& update = queued_updates_.front();
+    const std::optional<Result<>> result =
+        update ? PollUpdate(*update) : Result<>(tl::unexpected(update.error()));
+    if (!result) return;
+    if (*result) {
+      ApplyUpdate(*update, serve_request_);
+      ++unreported_update_count_;
+    } else {
+      LogEvent(spdlog::level::err, "update_failed", result->error().message);
+    }
+    ReportUpdates();
+  }
+}
+
+std::optional<Result<>> ShardBridge::PollUpdate(const ServiceUpdate& update) {
+  if (is_serving_ && !update_result_.valid())
+    client_.UpdateServiceAsync(options_.service, update, MakeResultCallback(update_result_));
+  if (update_result_.valid()) {
+    std::optional<Result<>> result = PollResult(update_result_);
+    // If the registration has ended meanwhile, the update is for the next one.
+    if (!result || is_serving_) return result;
+  }
+  return AddUnconfirmedUpdate(update);
+}
+
+Result<> ShardBridge::AddUnconfirmedUpdate(const ServiceUpdate& update) {
+  if (unconfirmed_updates_.size() >= kMaxUnconfirmedUpdateCount) {
     return MakeError(ErrorCode::kResourceExhausted, "{} updates already wait for the backend",
                      unconfirmed_updates_.size());
   }
-  const bool is_registered = is_serving_ || registration_.valid();
-  return (is_registered ? client_.UpdateService(options_.service, update)
-                        : Validate(ServiceUpdateRequest{.update = update}))
-      .map([&] {
-        if (unconfirmed_updates_.empty()) confirmed_request_ = serve_request_;
-        if (!is_serving_) unconfirmed_updates_.push_back(update);
-        ApplyUpdate(update, serve_request_);
-      });
+  return Validate(ServiceUpdateRequest{.update = update}).map([&] {
+    if (unconfirmed_updates_.empty()) confirmed_request_ = serve_request_;
+    unconfirmed_updates_.push_back(update);
+  });
+}
+
+// While the backend is up, an update is in effect only once the service is registered.
+void ShardBridge::ReportUpdates() {
+  if (NeedsRegistration() && backend_->GetState() != BackendState::kUnreachable) return;
+  for (; unreported_update_count_ > 0; --unreported_update_count_)
+    LogEvent(spdlog::level::info, "updated", "the registration has changed");
 }
 
 // Only the node knows whether shard ids fit in its record, so it can refuse an earlier update now.
@@ -119,14 +172,19 @@ Result<> ShardBridge::HandleRefusal(const Error& error) {
   if (error.code == ErrorCode::kUnavailable || refused == unconfirmed_updates_.rend())
     return tl::unexpected(error);
   LogEvent(spdlog::level::err, "update_failed", error.message);
+  if (std::cmp_less(refused - unconfirmed_updates_.rbegin(), unreported_update_count_))
+    --unreported_update_count_;
   unconfirmed_updates_.erase(std::prev(refused.base()));
   serve_request_ = confirmed_request_;
   for (const ServiceUpdate& update : unconfirmed_updates_) ApplyUpdate(update, serve_request_);
   return {};
 }
 
-// In a callback, StopServing does not wait for the calls that the old server is finishing.
+// In a callback, StopServing does not wait for the calls that the old server is finishing. Those
+// that have not been sent are declined, because the next server may have other shards or a new
+// version.
 void ShardBridge::RetireService() {
+  generation_ = backend_->AdvanceGeneration();
   const auto retired = std::make_shared<std::promise<void>>();
   const std::future<void> future = retired->get_future();
   client_.RunAt(Clock::now(), [this, retired] {
@@ -136,7 +194,7 @@ void ShardBridge::RetireService() {
   future.wait();
 }
 
-void ShardBridge::StartCall(const Request& request) {
+void ShardBridge::StartCall(const Request& request, uint64_t generation) {
   std::shared_ptr<void> counter_token = calls_.AddCall();
   if (!counter_token) return request.Decline({ErrorCode::kUnavailable, "the bridge has stopped"});
   const auto call = std::make_shared<BackendPool::Call>();
@@ -147,7 +205,14 @@ void ShardBridge::StartCall(const Request& request) {
   call->request.message = request.GetPayload();
   call->request.deadline =
       options_.ignores_cancellation ? Clock::now() + kMaxGatherTimeout : request.GetDeadline();
-  call->on_result = [this, counter_token = std::move(counter_token),
+  call->generation = generation;
+  std::shared_ptr<const uint64_t> call_id;
+  if (options_.parent_calls != nullptr) {
+    ServiceRunner::ClearHeader(request);  // The server chooses what its gathers pass on.
+    call_id = options_.parent_calls->AddCall(request);
+    call->request.metadata.emplace_back(kCallIdKey, std::to_string(*call_id));
+  }
+  call->on_result = [this, counter_token = std::move(counter_token), call_id = std::move(call_id),
                      request](const BackendResult& result) { AnswerCall(request, result); };
   backend_->StartCall(call);
   if (options_.ignores_cancellation) return;

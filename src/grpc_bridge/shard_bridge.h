@@ -1,12 +1,14 @@
 // The bridge at a shard: a coflow service whose handler calls a gRPC server, the backend.
 #pragma once
 
+#include <deque>
 #include <future>
 
 #include "base/gather_requests.h"
 #include "coflow/client.h"
 #include "grpc_bridge/backend_pool.h"
 #include "grpc_bridge/call_counter.h"
+#include "grpc_bridge/call_table.h"
 #include "grpc_bridge/status_codec.h"
 
 namespace coflow {
@@ -20,6 +22,7 @@ struct ShardBridgeOptions {
   // cancellation it does, so the node knows which workers are busy. It is off because handlers that
   // stop early then would not; see journal/grpc-bridge.md.
   bool ignores_cancellation = false;
+  CallTable* parent_calls = nullptr;  // Gets the running calls, if the bridge also has --listen.
 };
 
 // Its methods must be called from one thread at a time.
@@ -35,14 +38,24 @@ class ShardBridge {
   // again. Call it when the descriptor is readable, and periodically while NeedsPolling holds.
   Result<> UpdateRegistration();
   [[nodiscard]] int GetDescriptor() const { return backend_->GetStateDescriptor(); }
-  [[nodiscard]] bool NeedsPolling() const { return !is_serving_ || options_.ignores_cancellation; }
-  // Changes the current registration, if there is one, and all later ones.
-  Result<> ApplyServiceUpdate(const ServiceUpdate& update);
+  [[nodiscard]] bool NeedsPolling() const {
+    return !is_serving_ || HasQueuedUpdates() || options_.ignores_cancellation;
+  }
+  // UpdateRegistration applies each update to the current registration, if there is one, and to all
+  // later ones. It logs `updated`, or `update_failed` for one that has changed nothing.
+  void QueueUpdates(const std::vector<Result<ServiceUpdate>>& updates);
+  [[nodiscard]] bool HasQueuedUpdates() const { return !queued_updates_.empty(); }
 
  private:
+  [[nodiscard]] bool NeedsRegistration() const;
+  void ApplyQueuedUpdates();
+  // The result is absent while the node has not responded.
+  std::optional<Result<>> PollUpdate(const ServiceUpdate& update);
+  Result<> AddUnconfirmedUpdate(const ServiceUpdate& update);
+  void ReportUpdates();
   Result<> HandleRefusal(const Error& error);
   void RetireService();
-  void StartCall(const Request& request);
+  void StartCall(const Request& request, uint64_t generation);
   Result<std::string> GetMethod(const Request& request) const;
   void AnswerCall(const Request& request, const BackendResult& result);
 
@@ -52,7 +65,12 @@ class ShardBridge {
   // The updates that no registration has had yet, and the request before the first of them.
   std::vector<ServiceUpdate> unconfirmed_updates_;
   ServeRequest confirmed_request_;
-  std::future<Result<>> registration_;  // Valid while its result is outstanding.
+  size_t unreported_update_count_ = 0;  // The last ones applied, for which `updated` is to come.
+  std::deque<Result<ServiceUpdate>> queued_updates_;
+  // Each is valid while its result is outstanding, and never both are.
+  std::future<Result<>> registration_;
+  std::future<Result<>> update_result_;  // Of the first queued update.
+  uint64_t generation_ = 0;              // Of the calls of the current or the next registration.
   bool is_serving_ = false;
   StatusEncoder status_encoder_;
   CallCounter calls_;

@@ -217,6 +217,106 @@ def test_update_that_is_refused_after_an_outage_changes_nothing(deployment: Depl
     assert deployment.gather([{"id": 5}], request=b"query", version="v2")[0][0].reply == b"query"
 
 
+def start_updatable_shard(deployment: Deployment, *flags: str) -> pathlib.Path:
+    """Serves shard 4 on host 1, and returns the pipe for its updates."""
+    updates = deployment.directory / "updates"
+    os.mkfifo(updates)
+    flags += ("--service=search", f"--backend={deployment.backends[1].target}", "--concurrency=1")
+    deployment.start_bridge(1, *flags, "--shard-ids=4", f"--updates={updates}")
+    deployment.wait_for_log(1, "event=serving")
+    return updates
+
+
+def test_queued_call_never_reaches_the_server_of_another_version(deployment: Deployment) -> None:
+    updates = start_updatable_shard(deployment, "--service-version=v1")
+    for _ in range(300):  # The node then delivers calls ahead of a free worker.
+        deployment.gather([{"id": 4}], version="v1")
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([{"id": 4}] * 3, request=b"v1", version="v1")
+    release = handler.started_calls.get(timeout=TIMEOUT)
+    deployment.backends[1].start_graceful_stop()
+    deployment.wait_for_log(1, "backend_unreachable")
+    updates.write_text("version=v2\n")
+    deployment.wait_for_log(1, "event=updated")
+    deployment.backends[1].handler = lambda request, context: b"v2"
+    deployment.backends[1].start()
+    wait_until(lambda: (deployment.directory / "bridge1.log").read_text().count("=serving") == 2)
+    release.set()
+    assert [result.reply for result in read_stream(stream)[0] if result.reply] == [b"v1"]
+    assert deployment.gather([{"id": 4}], version="v2")[0][0].reply == b"v2"
+
+
+def test_update_of_a_bridge_without_shards_waits_for_the_registration(
+    deployment: Deployment,
+) -> None:
+    updates = start_updatable_shard(deployment)
+    updates.write_text("shard_ids=\n")
+    deployment.wait_for_log(1, "event=updated")
+    deployment.backends[1].stop()
+    deployment.wait_for_log(1, "backend_unreachable")
+    deployment.backends[1].start()
+    time.sleep(3)  # The bridge connects to the server.
+    updates.write_text("shard_ids=5\n")
+    log = deployment.directory / "bridge1.log"
+    wait_until(lambda: log.read_text().count("event=updated") == 2)
+    assert log.read_text().rpartition("event=updated")[0].count("event=serving") == 2
+    assert deployment.gather([{"id": 5}], request=b"query")[0][0].reply == b"query"
+
+
+def test_update_that_waits_for_the_daemon_does_not_delay_sigterm(deployment: Deployment) -> None:
+    updates = start_updatable_shard(deployment)
+    deployment.cluster.kill_host(1)
+    updates.write_text("weight=0\n")
+    time.sleep(1)  # The bridge reads the update.
+    deployment.bridges[1].terminate()
+    assert deployment.bridges[1].wait(TIMEOUT) == 0
+    # It would log this after the client's reconnect_timeout.
+    assert "update_failed" not in (deployment.directory / "bridge1.log").read_text()
+
+
+@pytest.mark.parametrize(
+    "bridge_count",
+    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="U11, with two bridges"))],
+)
+def test_gathers_of_a_middle_tier_use_the_version_of_its_call(
+    deployment: Deployment, lead: coflow.Client, bridge_count: int
+) -> None:
+    def describe_request(request: Any) -> bytes:
+        return f"{request.version}:{request.shard_id}:{list(request.metadata)};".encode()
+
+    def aggregate(payload: bytes, context: Any) -> bytes:
+        metadata = [pair for pair in context.invocation_metadata() if pair.key != "secret"]
+        replies = b""
+        for service, shard in (("index", {"id": 7}), ("unversioned", {"replicas": [0]})):
+            request = deployment.messages.GatherRequest(
+                service=service, shards=[shard], timeout_us=TIMEOUT * 10**6
+            )
+            replies += read_stream(stub.Gather(request, metadata=metadata))[0][0].reply
+        return replies
+
+    lead.serve("unversioned", describe_request)
+    for version, weight in (("v1", 0), ("v2", 100)):
+        lead.serve("index", describe_request, shard_ids=[7], version=version, weight=weight)
+    deployment.backends[1].handler = aggregate
+    listen_path = deployment.directory / "middle.sock"
+    flags = ["--service=middle", f"--backend={deployment.backends[1].target}", "--concurrency=2"]
+    flags += ["--shard-ids=4", "--service-version=v1"]
+    if bridge_count == 1:
+        flags.append(f"--listen={listen_path}")
+    else:
+        deployment.start_bridge(2, f"--listen={listen_path}")
+    deployment.start_bridge(1, *flags)
+    deployment.wait_for_log(1, "event=serving")
+    with grpc.insecure_channel(f"unix:{listen_path}") as channel:
+        grpc.channel_ready_future(channel).result(TIMEOUT)
+        stub = importlib.import_module("coflow_gather_pb2_grpc").AggregatorStub(channel)
+        [result], update = deployment.gather(
+            [{"id": 4}], service="middle", metadata=[("secret", "1"), ("trace", "2")]
+        )
+    # The gathers inherit neither the call's shard id nor the metadata that the server has omitted.
+    assert (update.version, result.reply) == ("v1", b"v1:7:['trace'];:0:['trace'];")
+
+
 def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Deployment) -> None:
     calls = {}
 
