@@ -148,6 +148,13 @@ constexpr bool CanBeLifted(Quarantine quarantine) {
          quarantine != Quarantine::kOtherAttempts;
 }
 
+// Whether a Read has returned flows of a manifest that a later flow list could open again.
+enum class EarlyDelivery : uint8_t {
+  kNone,
+  kListed,    // The writer's manifest has an entry for each of them.
+  kUnlisted,  // It may lack some, so no flow can be named as missing.
+};
+
 // FactKind::kReceiver, index 0. The later indexes are the manifest: the attempts that the receiver
 // stored, each index as a std::vector<ManifestEntry>.
 struct ReceiverFact {
@@ -165,6 +172,7 @@ struct ReceiverFact {
   Quarantine quarantine = Quarantine::kNone;
   // With `is_released`: no job has released the holding. It was never sealed, and has expired.
   bool has_expired_unsealed = false;
+  EarlyDelivery early_delivery = EarlyDelivery::kNone;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -174,15 +182,19 @@ struct ReceiverFact {
       if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
       return is_set;
     };
-    const bool has_suffix = quarantine != Quarantine::kNone || has_expired_unsealed;
+    const bool has_early_delivery = early_delivery != EarlyDelivery::kNone;
+    const bool has_sequence = has_expired_unsealed || has_early_delivery;
+    const bool has_suffix = quarantine != Quarantine::kNone || has_sequence;
     if (is_present(is_moved || assigned_flow_count > 0 || has_suffix)) codec(is_moved);
     if (is_present(assigned_flow_count > 0 || has_suffix)) codec(assigned_flow_count);
     if (is_present(has_suffix)) codec(quarantine);
     uint64_t legacy_sequence = 0;  // Only 0.6.0 has written another value.
-    if (is_present(has_expired_unsealed)) codec(legacy_sequence);
-    if (is_present(has_expired_unsealed)) codec(has_expired_unsealed);
+    if (is_present(has_sequence)) codec(legacy_sequence);
+    if (is_present(has_sequence)) codec(has_expired_unsealed);
+    if (is_present(has_early_delivery)) codec(early_delivery);
     codec.Require(ValidateSpec(spec).has_value() &&
-                  quarantine <= Quarantine::kUnconfirmedDirectory);
+                  quarantine <= Quarantine::kUnconfirmedDirectory &&
+                  early_delivery <= EarlyDelivery::kUnlisted);
   }
 };
 

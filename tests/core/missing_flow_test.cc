@@ -95,7 +95,63 @@ TEST_F(MissingFlowTest, DeliveredFlowIsNotMissingOnAnEmptyDisk) {
   }
 }
 
-// A late coflow delivers flows from an open manifest, which has no fact.
+// K1953. Host 1 reads flow 1 while the lead is paused. Flow 2 is never sent.
+class EarlyDeliveryTest : public MissingFlowTest {
+ protected:
+  void DeliverFlowWithoutStatus() {
+    coflow = Create(0, {.timeout = 2s, .finish_late = true, .flows = {{1, 1, 2}, {2, 1, 2}}});
+    coflow.spec.retention = 1h;
+    Open(coflow);
+    const Log send = Send(coflow, coflow.flows[0], 100);
+    cluster->RunFor(1s);
+    GetHost(0).Pause();
+    ASSERT_THAT(ReadVerified(coflow, 1, 100, /*allow_unknown_status=*/true), ElementsAre(1));
+    ASSERT_EQ(GetError(send), ErrorCode::kOutcomeUnknown);
+    GetHost(0).Resume();
+  }
+  void CancelCoflow() {
+    cluster->RunFor(4s);
+    ASSERT_EQ(GetError(GetHost(0).Submit(CancelRequest{coflow.spec})), std::nullopt);
+    cluster->RunFor(1s);
+  }
+};
+
+TEST_F(EarlyDeliveryTest, FlowIsNotMissingAfterADiskLossAndANewList) {
+  for (const int loss_count : {1, 2}) {
+    DeliverFlowWithoutStatus();
+    for (int count = 0; count < loss_count; ++count) {
+      Restart(1, /*wipe_disk=*/true);
+      cluster->RunFor(4s);
+    }
+    CancelCoflow();
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})),
+                ErrorCode::kOutcomeUnknown);
+      EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+      Restart(1);
+    }
+  }
+}
+
+TEST_F(EarlyDeliveryTest, OtherFlowIsMissingIfTheManifestHasLostNoEntry) {
+  DeliverFlowWithoutStatus();
+  CancelCoflow();
+  EXPECT_THAT(ReadMissingFlows(1, {1, 2}), ElementsAre(2));
+  Restart(1);
+  EXPECT_THAT(ReadMissingFlows(1, {1, 2}), ElementsAre(2));
+}
+
+TEST_F(EarlyDeliveryTest, CoflowSucceedsAfterADiskLossIfItsFlowsAreSentAgain) {
+  DeliverFlowWithoutStatus();
+  Restart(1, /*wipe_disk=*/true);
+  cluster->RunFor(4s);
+  const Log first_send = Send(coflow, coflow.flows[0], 100);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[1], 100)), std::nullopt);
+  EXPECT_EQ(GetError(first_send), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, 1, 100), ElementsAre(1, 2));
+}
+
+// A late coflow delivers flows from an open manifest.
 TEST_F(MissingFlowTest, FlowThatWasReadWithoutAStatusIsNotMissing) {
   coflow = Launch(0, {.timeout = 2s, .finish_late = true, .flows = {{1, 1, 2}, {2, 1, 7}}}, 100);
   GetHost(7).LosePower();

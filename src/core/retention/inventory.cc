@@ -160,6 +160,7 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
       if (flow.state == FlowState::kMissing || flow.state == FlowState::kLost)
         holding->removed_flows.push_back({flow.attempt, {}, flow.holder, FlowState::kMissing});
     }
+    if (manifest.CountAbsentFlows() > 0) holding->NoteRemovedFlows();
     manifest.RemoveAbsentFlows();
   }
   SetCharge(*holding, manifest.GetTotalSize());
@@ -222,6 +223,7 @@ void Inventory::ResumeHolding(Holding& holding) {
     holding.missing_flows.reset();
     holding.unreleased_missing_flows.reset();
     holding.manifest->StartMonitoring();
+    if (holding.manifest->CountAbsentFlows() > 0) holding.NoteRemovedFlows();
     holding.manifest->RemoveAbsentFlows();
     SetCharge(holding, holding.manifest->GetTotalSize());
   }
@@ -239,6 +241,12 @@ void Inventory::DiscardManifest(Holding& holding) {
 void Inventory::RecordAssignment(Holding& holding, uint32_t flow_count) {
   if (flow_count <= holding.assigned_flow_count) return;
   holding.assigned_flow_count = flow_count;
+  WriteFact(holding);
+}
+
+void Inventory::RecordEarlyDelivery(Holding& holding) {
+  if (holding.early_delivery != EarlyDelivery::kNone) return;
+  holding.early_delivery = EarlyDelivery::kListed;
   WriteFact(holding);
 }
 
@@ -403,7 +411,7 @@ void Inventory::WriteFact(const Holding& holding) {
       {holding.key, FactKind::kReceiver, 0},
       ReceiverFact{holding.spec, outcome, holding.digest, holding.was_sealed,
                    holding.state == HoldingState::kReleased, std::move(end_time), holding.is_moved,
-                   holding.assigned_flow_count, holding.quarantine, holding.has_expired_unsealed});
+                   holding.assigned_flow_count, holding.quarantine, holding.has_expired_unsealed, holding.early_delivery});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {

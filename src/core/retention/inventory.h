@@ -47,6 +47,15 @@ struct Holding {
            !is_orphaned &&
            (state == HoldingState::kSealed || (state == HoldingState::kExpiring && !was_sealed));
   }
+  // Whether a flow list can still follow a Read, and remove absent flows from the manifest.
+  [[nodiscard]] bool CanOpenAfterRead() const {
+    return !spec.recomputable &&
+           (IsClosedWithoutLead() || (spec.finish_late && NeedsCopies() && !HasOutcome()));
+  }
+  // Call when the manifest may lose entries.
+  void NoteRemovedFlows() {
+    if (early_delivery != EarlyDelivery::kNone) early_delivery = EarlyDelivery::kUnlisted;
+  }
   // Whether another daemon can have replaced this one and completed the coflow, while this one was
   // paused. Only a FactLog::ConfirmCurrent then lets the holders free their copies.
   [[nodiscard]] bool MayHaveSucceededElsewhere() const {
@@ -114,6 +123,8 @@ struct Holding {
   // The loss of this disk would undo the release, and the flows would then need their copies.
   bool is_release_pending = false;
   bool is_ending_committed = false;  // In this incarnation; see Readers::CommitManifest.
+  bool is_early_delivery_committed = false;  // Likewise.
+  EarlyDelivery early_delivery = EarlyDelivery::kNone;
   Time release_time;
   Quarantine quarantine = Quarantine::kNone;
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
@@ -193,6 +204,8 @@ class Inventory {
   // After a move, the lead has listed `flow_count` flows for this host. A lead that loses its facts
   // may list fewer, and this record then keeps the holding from counting as complete.
   void RecordAssignment(Holding& holding, uint32_t flow_count);
+  // A Read is about to return flows; see Holding::CanOpenAfterRead.
+  void RecordEarlyDelivery(Holding& holding);
   // These take effect at once, and survive the loss of the disk once the facts are committed.
   void ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids);
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);

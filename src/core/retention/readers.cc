@@ -169,7 +169,7 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
       return std::nullopt;
     }
   }
-  if (holding != nullptr && !CommitManifest(operation, *holding)) {
+  if (holding != nullptr && !CommitManifest(handle, operation, *holding)) {
     if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
       return std::nullopt;
     return facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
@@ -182,18 +182,25 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
 
 // A host without a record takes the flows of a recent miss for missing, so the record precedes
 // their delivery. A success has committed its manifests, and so has an earlier incarnation.
-bool Readers::CommitManifest(Operation& operation, const Holding& holding) {
-  if (holding.state != HoldingState::kExpiring || holding.spec.recomputable ||
-      holding.is_ending_committed || holding.open_count == 0 ||
-      holding.manifest->CountFlows(FlowState::kStored) == 0 ||
+bool Readers::CommitManifest(RequestHandle handle, Operation& operation, Holding& holding) {
+  if (holding.spec.recomputable || holding.manifest->CountFlows(FlowState::kStored) == 0 ||
       (!holding.outcome.IsFinal(holding.spec) && operation.kind == Kind::kRead)) {
     return true;
   }
+  const bool commits_ending = holding.state == HoldingState::kExpiring &&
+                              !holding.is_ending_committed && holding.open_count > 0;
+  const bool commits_delivery = holding.CanOpenAfterRead() && !holding.is_early_delivery_committed;
+  if (!commits_ending && !commits_delivery) return true;
   if (std::exchange(operation.is_committing, true)) return false;
-  facts_.WaitUntilCommitted(0s, [this, key = holding.key, open_count = holding.open_count] {
+  if (commits_delivery) inventory_.RecordEarlyDelivery(holding);
+  facts_.WaitUntilCommitted(0s, [this, handle, commits_ending, commits_delivery, key = holding.key,
+                                 open_count = holding.open_count] {
+    if (Operation* waiting = operations_.Find(key, handle)) waiting->is_committing = false;
     Holding* committed = inventory_.FindHolding(key);
-    if (committed != nullptr && committed->open_count == open_count)
-      committed->is_ending_committed = true;
+    if (committed != nullptr && committed->open_count == open_count) {
+      committed->is_ending_committed |= commits_ending;
+      committed->is_early_delivery_committed |= commits_delivery;
+    }
     NoteChange(key);
   });
   return false;
@@ -420,7 +427,9 @@ NodeReply Readers::ReadUnrecordedFlows(Operation& operation) const {
   const std::optional<Time> deadline = view.GetSafeDeadline();
   const Duration period =
       services_.options.retry_period / (IsCurrentLead(services_, view.spec) ? 1 : 2);
+  const Holding* holding = inventory_.FindHolding(view.key);
   const bool is_recent_miss =
+      (holding == nullptr || holding->early_delivery == EarlyDelivery::kNone) &&
       view.GetOutcome().IsFailure(view.spec) && deadline && services_.now < *deadline + period &&
       !inventory_.GetRecoveryMarker().MayHaveLostRecord(view.spec, *deadline);
   if (!is_recent_miss && !operation.flow_ids.empty())
@@ -546,6 +555,13 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
   if (reads_all && holding.missing_flows && !is_outdated) {
     data.missing_flows.insert(data.missing_flows.end(), holding.missing_flows->begin(),
                               holding.missing_flows->end());
+  }
+  if (holding.early_delivery == EarlyDelivery::kUnlisted && !data.missing_flows.empty()) {
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "this host lacks flow {} of coflow {}, but an earlier Read with "
+                     "allow_unknown_status may have delivered it; pass flow_ids to read the others",
+                     data.missing_flows.front(), holding.spec.id)
+        .value();
   }
   return std::move(data);
 }

@@ -77,7 +77,7 @@ class Readers {
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;
   // Returns true once the fact that lets a later incarnation know of these flows is committed.
-  bool CommitManifest(Operation& operation, const Holding& holding);
+  bool CommitManifest(RequestHandle handle, Operation& operation, Holding& holding);
   // Returns nothing until the ReadBarrier has a result for `time`, which only the first call uses.
   std::optional<Result<>> ConfirmTable(RequestHandle handle, Operation& operation, Time time);
   // The `time` that a read needs, unless another daemon cannot have made its reply wrong.

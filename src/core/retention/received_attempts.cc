@@ -91,6 +91,7 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
   if (flow->state != InboundFlowState::kStored && !IsStoring()) return;
   if (flow->state == InboundFlowState::kStored && HasReplaceableFlows() &&
       holding_->manifest->FindFlow(flow->id)->state == FlowState::kLost) {
+    holding_->NoteRemovedFlows();
     layers_.repairer.RemoveLostFlow(*holding_, flow->id);
     ExpectFlow(*flow);
   }
