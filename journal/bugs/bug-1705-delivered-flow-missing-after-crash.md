@@ -15,7 +15,7 @@ is younger than the coflow would have been simpler, but a receiver that was down
 ones.
 
 With `finish_late`, `allow_unknown_status` also delivers flows of an open manifest, which has no fact. So there, only an incarnation that is older than the coflow
-trusts the absence of a record. [K1705b](bug-1705b-read-without-status-then-missing.md) remains.
+trusts the absence of a record. [K1953](bug-1953-read-without-status-then-missing.md) was the remainder.
 
 **Cost.** The first `Read` of a missed coflow waits for one commit.
 

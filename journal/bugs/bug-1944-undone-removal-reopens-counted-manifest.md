@@ -1,6 +1,6 @@
 # K1944: After the removal of a lead is undone, a coflow completes while a receiver discards its manifest
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the fixes for stored data.
@@ -11,12 +11,13 @@ Severity: lost data
 the receiver rebuilds the copy. The coflow becomes `complete`, but `Read` on that receiver fails for good with `kOutcomeUnknown`: "has succeeded, but neither host 0 nor its witnesses have a record of flows that it received".
 The flow and its copy are orphans, which are erased after `orphan_retention`. No disk has failed. 0.7.0 returns the flow.
 
-**Cause** By the code. `Receiver::ResumeHolding` creates a new `ReceivedCoflow`, whose first list makes `Inventory::OpenHolding` reopen the sealed holding until each second copy is confirmed again.
+**Cause** `Receiver::ResumeHolding` creates a new `ReceivedCoflow`, whose first list makes `Inventory::OpenHolding` reopen the sealed holding until each second copy is confirmed again.
 After a restart, the lead has discarded the earlier report by then. Here the incarnation is the same, and the new view revokes nothing, so the lead still counts it.
 `MayHaveOtherManifest` is false, so the success names no digest for `RestoreAcceptedManifest`. `Inventory::RecordOutcome` then finds a success for an open holding, and discards its manifest.
 The holder's failure only widens the interval, which otherwise lasts as long as the check of all copies. With no fault but a wrong file on the receiver for 6 s, 2 of 3 runs
 lost one of 60 coflows that completed around the reload.
 
-**Fix** Resume a sealed holding without reopening it, or reseal an unchanged manifest when the success arrives. K1942 has the same origin.
+**Fix** A manifest that this incarnation has sealed opens only for a longer list. The resumption revokes the report instead, and the receiver reports again once each copy is
+confirmed. A success that overtakes the revocation finds the sealed manifest.
 
-**Tests** `tests/reproductions/history/undone_removal_reopens_counted_manifest.py`: broken in 2 of 2 runs; the control and 0.7.0 held in one run each.
+**Tests** `RevokedReportTest.SealedManifestSurvivesAnUndoneRemovalOfItsLead`, `history/undone_removal_reopens_counted_manifest`.

@@ -127,7 +127,9 @@ TEST_F(EarlyDeliveryTest, FlowIsNotMissingAfterADiskLossAndANewList) {
     for (int count = 0; count < 2; ++count) {
       EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec, {1}})),
                 ErrorCode::kOutcomeUnknown);
-      EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+      // A receiver without flows logs no list.
+      EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{coflow.spec})),
+                count == 0 ? ErrorCode::kOutcomeUnknown : ErrorCode::kMissed);
       Restart(1);
     }
   }

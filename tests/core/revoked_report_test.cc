@@ -278,5 +278,87 @@ TEST_F(RevokedReportTest, ReleaseDuringTheRemovalOfTheLeadFailsTheCoflow) {
   EXPECT_EQ(GetError(SendFlow(1)), ErrorCode::kMissed);
 }
 
+// K1944. The holder is down, so the receiver cannot confirm its copy. If its Reports are lost, the
+// lead succeeds with the one from before the removal.
+TEST_F(RevokedReportTest, SealedManifestSurvivesAnUndoneRemovalOfItsLead) {
+  constexpr uint64_t kLargeSize = 4'000'000;
+  for (const bool loses_reports : {false, true}) {
+    SCOPED_TRACE(loses_reports);
+    Start({.host_count = 8, .fabric = {.link_mbps = 10}});
+    OpenCoflow();
+    SendFlow(0, kLargeSize);
+    cluster->RunFor(6s);
+    RemoveLeadAt(kReceiver, 6s);
+    GetHost(kSender).LosePower();
+    UndoRemoval();
+    if (loses_reports) {
+      cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+        return !HasFrame<ReportFrame>(
+            datagram, [](const ReportFrame& frame) { return frame.state.revocation_count > 0; });
+      });
+    }
+    cluster->RunFor(500ms);
+    ASSERT_EQ(GetError(SendFlow(1, 100)), std::nullopt);
+    cluster->GetFabric().SetFilter(nullptr);
+    // With the revocation, the success has waited for a new copy.
+    if (!loses_reports) Restart(kReceiver, /*wipe_disk=*/true);
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, kLargeSize), ElementsAre(0));
+  }
+}
+
+// K1942.
+TEST_F(RevokedReportTest, ReportThatFollowsAnUndoneRemovalOutranksEarlierRevocations) {
+  SyncFirstFlow();
+  for (int count = 0; count < 2; ++count) {
+    DropFrames<CopyOfferFrame>(INT_MAX);
+    if (count == 0) GetHost(kSender).LosePower();
+    Restart(kSender, /*wipe_disk=*/true);
+    cluster->RunFor(500ms);
+    RemoveLeadAt(kReceiver, 6s);
+    cluster->GetFabric().SetFilter(nullptr);
+    UndoRemoval();
+    cluster->RunFor(10s);
+  }
+  ASSERT_EQ(GetError(SendFlow(1)), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowSize), ElementsAre(0));
+}
+
+// K1943. The receiver restarts never, during the removal, or at its end.
+TEST_F(RevokedReportTest, RetentionOfAnUnsealedReceiverDoesNotRunWhileItsLeadIsRemoved) {
+  for (const bool has_flow : {false, true}) {
+    for (const int restart_step : {0, 1, 2}) {
+      SCOPED_TRACE(fmt::format("has_flow {}, restart_step {}", has_flow, restart_step));
+      SetUp();
+      coflow = Create(kLead, {.timeout = 600s,
+                              .flows = {{0, kReceiver, kSender}, {1, kReceiver, kLastSender}},
+                              .retention = 10s});
+      Open(coflow);
+      if (has_flow) SendFlow(0);
+      cluster->RunFor(2s);
+      RemoveLeadAt(kReceiver, 10s);
+      if (restart_step == 1) Restart(kReceiver);
+      cluster->RunFor(40s);
+      if (restart_step == 2) GetHost(kReceiver).Kill();
+      UndoRemoval();
+      if (restart_step == 2) Restart(kReceiver);
+      cluster->RunFor(5s);
+      SendFlow(0);
+      ASSERT_EQ(GetError(SendFlow(1)), std::nullopt);
+      EXPECT_THAT(ReadVerified(coflow, kReceiver, kFlowSize), ElementsAre(0, 1));
+    }
+  }
+}
+
+TEST_F(RevokedReportTest, ReleaseOfAnUnsealedReceiverDuringTheRemovalOfTheLeadFailsTheCoflow) {
+  OpenCoflow();
+  RemoveLeadAt(kReceiver, 6s);
+  ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  UndoRemoval();
+  cluster->RunFor(5s);
+  SendFlow(0);
+  cluster->RunFor(5s);
+  EXPECT_EQ(GetStatusUpdate().status, Status::kMissed);
+}
+
 }  // namespace
 }  // namespace coflow

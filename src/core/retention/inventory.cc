@@ -140,6 +140,10 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   if (!IsKnown(key) && facts_.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0})) return nullptr;
   const HoldingRef& holding = GetHolding(spec, key);
   if (holding->state > HoldingState::kSealed || holding->outcome.is_unknown) return nullptr;
+  if (holding->state == HoldingState::kSealed && holding->open_count > 0 &&
+      flow_count <= holding->digest.flow_count) {
+    return holding;
+  }
   Manifest& manifest = *holding->manifest;
   manifest.Reserve(flow_count);
   SetFlowCharge(*holding, flow_count);
@@ -215,6 +219,7 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
 
 void Inventory::ResumeHolding(Holding& holding) {
   holding.outcome = {};
+  ++holding.revocation_count;
   holding.expiry_timer.Stop();
   if (holding.state == HoldingState::kExpiring) {
     SetState(holding.state, HoldingState::kOpen);
@@ -407,11 +412,11 @@ void Inventory::WriteFact(const Holding& holding) {
   // The next incarnation reads the removal of the lead from its own cluster file.
   Outcome outcome = holding.outcome;
   if (holding.state == HoldingState::kSealed && !outcome.is_lead_lost) outcome.is_unknown = false;
-  facts_.WriteFact(
-      {holding.key, FactKind::kReceiver, 0},
-      ReceiverFact{holding.spec, outcome, holding.digest, holding.was_sealed,
-                   holding.state == HoldingState::kReleased, std::move(end_time), holding.is_moved,
-                   holding.assigned_flow_count, holding.quarantine, holding.has_expired_unsealed, holding.early_delivery});
+  facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
+                   ReceiverFact{holding.spec, outcome, holding.digest, holding.was_sealed,
+                                holding.state == HoldingState::kReleased, std::move(end_time),
+                                holding.is_moved, holding.assigned_flow_count, holding.quarantine,
+                                holding.has_expired_unsealed, holding.early_delivery});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {
@@ -423,9 +428,16 @@ void Inventory::ScheduleExpiry(Holding& holding) {
       Scale(spec.timeout, 2 * kClockRateTolerance) +
       (spec.finish_late ? Scale(options.copy_retention, 1 + 2 * kClockRateTolerance) : 0s);
   Time start_time = std::max(holding.end_time, holding.min_retention_start);
-  // A removed lead can be listed again, and succeed with this manifest.
-  if (holding.state == HoldingState::kSealed && !holding.outcome.is_lead_lost)
-    start_time = std::max(start_time, holding.deadline + overrun);
+  // A removed lead can be listed again, also during a restart, and the coflow then goes on.
+  if ((holding.state == HoldingState::kSealed && !holding.outcome.is_lead_lost) ||
+      (holding.IsClosedWithoutLead() &&
+       (options.membership->IsRemoved(spec.lead) || (holding.open_count == 0 && IsBulk(spec))))) {
+    // Only a flow list sets the deadline.
+    const Time deadline = holding.open_count > 0 || holding.was_sealed
+                              ? holding.deadline
+                              : std::max(holding.deadline, holding.end_time + spec.timeout);
+    start_time = std::max(start_time, deadline + overrun);
+  }
   Duration retention = spec.retention;
   if (holding.state == HoldingState::kReleased) {
     retention = options.retry_period;

@@ -120,9 +120,10 @@ struct Holding {
   uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
   bool has_expired_unsealed = false;                      // As in ReceiverFact.
   uint32_t open_count = 0;                                // Each opening can reorder the manifest.
+  uint32_t revocation_count = 0;  // See HostState. The lead remembers it longer than a view does.
   // The loss of this disk would undo the release, and the flows would then need their copies.
   bool is_release_pending = false;
-  bool is_ending_committed = false;  // In this incarnation; see Readers::CommitManifest.
+  bool is_ending_committed = false;          // In this incarnation; see Readers::CommitManifest.
   bool is_early_delivery_committed = false;  // Likewise.
   EarlyDelivery early_delivery = EarlyDelivery::kNone;
   Time release_time;
@@ -192,14 +193,16 @@ class Inventory {
 
   // Call only with a flow list that the lead addressed to this incarnation. Returns null if this
   // host has already recorded the end of the coflow, or has yet to load its facts about it.
-  // `is_first_list` is false if a list of this incarnation has grown.
+  // `is_first_list` is false if a list of this incarnation has grown. A manifest that this
+  // incarnation has sealed opens only for a longer list, because the lead may still count it.
   HoldingRef OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t flow_count,
                          bool is_first_list);
   // Writes a slice of the facts that seal the manifest. Returns true after the last.
   bool SealHolding(Holding& holding);
   // `outcome` is final, or the lead does not know it.
   void RecordOutcome(Holding& holding, const Outcome& outcome);
-  // Undoes the record of an unknown outcome; see Holding::IsClosedWithoutLead.
+  // Undoes the record of an unknown outcome, and revokes the report, because no repair has
+  // maintained it; see Holding::IsClosedWithoutLead.
   void ResumeHolding(Holding& holding);
   // After a move, the lead has listed `flow_count` flows for this host. A lead that loses its facts
   // may list fewer, and this record then keeps the holding from counting as complete.

@@ -167,7 +167,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   // Parts that do not match the digest stem from an attempt to seal that was never committed, or
   // from a holding that was opened again.
   const bool has_manifest = fact && manifest_->GetDigest() == fact->digest;
-  // An unsealed holding of a running coflow has a fact only for a move, a partial release or a Read.
+  // An unsealed holding of a running coflow has a fact only for a move, a partial release or a
+  // Read.
   const bool was_open =
       fact && !fact->is_sealed && !fact->is_released && fact->outcome == Outcome{};
   if (fact) {
@@ -185,7 +186,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     if (manifest_->CountFlows(FlowState::kReleased) > 0) {
       holding->manifest = std::move(manifest_);
       holding->digest = fact->digest;
-    } else if (holding->assigned_flow_count == 0 && holding->quarantine == Quarantine::kNone && holding->early_delivery == EarlyDelivery::kNone) {
+    } else if (holding->assigned_flow_count == 0 && holding->quarantine == Quarantine::kNone &&
+               holding->early_delivery == EarlyDelivery::kNone) {
       facts.EraseFacts(key, FactKind::kReceiver);
     }
     holding->is_orphaned |= MayHaveLostManifest(key, fact.has_value());

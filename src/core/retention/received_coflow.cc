@@ -44,6 +44,11 @@ void ReceivedCoflow::SetSpec(const CoflowSpec& spec) {
   waiting_offers_.SetOwner(limits_.GetOfferCount(spec.owner_uid),
                            GetUserLimit(services_.options, services_.options.max_flow_count));
   view_ = layers_.follower.GetView(spec, GetKey());
+  if (const Holding* holding = layers_.inventory.FindHolding(GetKey());
+      holding != nullptr && holding->revocation_count > view_->host_state.revocation_count) {
+    view_->host_state.revocation_count = holding->revocation_count;
+    view_->host_state.synced_flow_count = 0;
+  }
 }
 
 void ReceivedCoflow::RequestList(const CoflowSpec& spec) {
@@ -273,19 +278,19 @@ void ReceivedCoflow::UpdateReport() {
   if (state_ == ReceiveState::kSynced && !CanReport()) {
     SetState(state_, ReceiveState::kRepairing);
     view_->host_state.synced_flow_count = 0;
-    ++view_->host_state.revocation_count;
+    holding_->revocation_count = ++view_->host_state.revocation_count;
     view_->QueryLead();
   }
   if (state_ == ReceiveState::kRepairing) AdvanceSync();
 }
 
 void ReceivedCoflow::SealIfComplete() {
-  if (state_ != ReceiveState::kReceiving || !IsStoring() ||
+  if (state_ != ReceiveState::kReceiving || holding_->state > HoldingState::kSealed ||
       holding_->manifest->GetFlows().size() != listed_count_ ||
       listed_count_ < holding_->assigned_flow_count || !HasSecondCopies()) {
     return;
   }
-  if (!layers_.inventory.SealHolding(*holding_))
+  if (IsStoring() && !layers_.inventory.SealHolding(*holding_))
     return timer_.SetIfEarlier(services_.now + kSliceInterval);
   SetState(state_, ReceiveState::kSyncing);
   AdvanceSync();

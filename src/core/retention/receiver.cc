@@ -49,10 +49,11 @@ const Holding* Receiver::FindClosedHolding(CoflowKey key) const {
   return holding != nullptr && holding->HasOutcome() ? holding : nullptr;
 }
 
-// The job has released a coflow that still runs, so the lead would wait for copy_retention.
+// The flows of a coflow that still runs are released, so the lead would wait until its end.
 void Receiver::RefuseReleasedCoflow(const Holding& holding) {
   const CoflowSpec& spec = holding.spec;
-  if (holding.state == HoldingState::kReleased && spec.finish_late && !holding.is_moved &&
+  const bool can_run = spec.finish_late || (IsBulk(spec) && !holding.was_sealed);
+  if (holding.state == HoldingState::kReleased && can_run && !holding.is_moved &&
       !holding.outcome.IsFinal(spec)) {
     layers_.transmitter.Post(
         spec.lead,
@@ -74,6 +75,7 @@ void Receiver::UpdateReleasedView(CoflowKey key) {
   const auto [entry, is_new] = released_views_.try_emplace(key);
   if (!is_new) return;
   entry->second = layers_.follower.GetView(holding->spec, key, holding->outcome.GetStatuses());
+  entry->second->host_state.revocation_count = holding->revocation_count;
   if (holding->outcome.is_lead_lost) {
     entry->second->host_state.failure = MissReason::kRefused;
     return entry->second->QueryLead();
