@@ -8,7 +8,7 @@ Severity: wrong answer
 **Symptom.** `v1` has four shards, and a canary `v2` of weight 5 has five. Over 90% of the trees that need all five use `v1`, and their nested gather gets `kNotFound` for the fifth (V6). An aggregator that
 tolerates absent shards completes without it. It takes one of three triggers, and 0.7.0 has none of them:
 
-- Another aggregator replies first without a nested gather, for example from a cache: 59 of 60 queries.
+- Another aggregator replies first without a nested gather, for example from a cache: 59 of 60 queries. The immediate error of an unserved aggregator's shard does the same: 25 of 25.
 - The root's daemon still runs 0.7.0, as in a rolling upgrade: 57 of 60.
 - The aggregator that needs the shard takes over 1 s, or half of the timeout: 11 of 12. `journal/tree-version.md` names this cost.
 
