@@ -1,6 +1,6 @@
 # K1921: Gathers and stored coflows that their lead refuses for a limit raise no alert
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the operator's tools.
@@ -12,4 +12,6 @@ the `Open` of a stored coflow beyond ten times `max_coflow_count`. A refusal for
 **Cause.** `GatherLead::Start` (`src/core/gather/gather_lead.cc`) returns the error of `CheckRequest` before any outcome is recorded. K1746 is the same mistake for the resolver's error, a few lines later.
 A stored coflow gets an outcome only from its `LedCoflow`, which the lead does not create when its table is full.
 
-**Tests.** Script: `operations/refused_gathers_raise_no_alert`, also with `--limit gathers` and `--limit stored`, expected to fail. Each was broken in 2 of 2 runs, and the control held in 2 of 2.
+**Fix.** Both record a miss with `refused`, as does a gather beyond the limit of those that wait for the directory. An `Open` that is repeated counts at each refusal.
+
+**Tests.** `RefusalOutcomeTest`, and `operations/refused_gathers_raise_no_alert`, also with `--limit gathers` and `--limit stored`.

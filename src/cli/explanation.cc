@@ -275,15 +275,16 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
   const std::string reason = coflow["miss_reason"];
   if (reason == "cancelled") return {"A client cancelled it."};
   const std::optional<std::string> slow_caller = DescribeSlowCaller(coflow);
+  if (reason == "refused" && coflow["demotion_cause"].is_null()) {
+    if (IsGather(coflow))
+      return {"Its lead refused it, because too many gathers or bytes of requests were pending."};
+    return {"Its lead or a receiver refused it: its quota or disk is full, or it is draining.",
+            "Run `coflow status` on those hosts."};
+  }
   if (reason == "refused" && slow_caller && coflow["demotion_cause"]["host"] == coflow["lead"])
     return {*slow_caller, "Its node refuses gathers until it has caught up."};
-  if (reason == "refused" && (IsGather(coflow) || !coflow["demotion_cause"].is_null())) {
+  if (reason == "refused")
     return {"It was refused while a host was overloaded. Run `coflow status` on that host."};
-  }
-  if (reason == "refused") {
-    return {"A receiver refused it: its quota or disk is full, or it is draining.",
-            "Run `coflow status` on the receivers."};
-  }
   if (coflow["opened_after_ms"] >= coflow["timeout_ms"]) {
     return {"It was opened after its deadline. The timeout counts from the creation of the spec."};
   }

@@ -77,7 +77,11 @@ Duration GatherLead::MeasureAge(ClientId client, const GatherRequest& request) {
 
 Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request,
                            const Call* parent, std::shared_ptr<SharedTree> parent_version) {
-  if (auto checked = CheckRequest(uid, request); !checked) return checked;
+  if (auto checked = CheckRequest(uid, request); !checked) {
+    if (checked.error().code == ErrorCode::kResourceExhausted)
+      RecordRefusedGather(services_, handle, uid, request);
+    return checked;
+  }
   if (gathers_by_handle_.contains({handle.client, handle.request_id})) {
     return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
                      handle.request_id);
@@ -114,7 +118,7 @@ Result<GatherVersion> GatherLead::Resolve(RequestHandle handle, uint32_t uid,
                                           std::shared_ptr<SharedTree> tree) {
   ++services_.metrics.gathers_started;
   Result<GatherVersion> version = resources_.model.resolver.Resolve(request, std::move(tree));
-  if (!version) RecordUnsentGather(services_, handle, uid, request, /*shedding_cause=*/nullptr);
+  if (!version) RecordUnsentGather(services_, handle, uid, request, MissReason::kShardFailed);
   return version;
 }
 

@@ -105,24 +105,30 @@ std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& 
 }
 
 void RecordUnsentGather(NodeServices& services, RequestHandle handle, uint32_t uid,
-                        const GatherRequest& request, const DemotionCause* shedding_cause) {
+                        const GatherRequest& request, MissReason reason,
+                        const DemotionCause* shedding_cause) {
   ++services.metrics.gathers_stopped;
   const bool is_shed = shedding_cause != nullptr;
   const Duration age = services.now - (request.deadline - request.timeout);
-  services.environment.RecordOutcome(
-      {.id = request.id,
-       .owner_uid = uid,
-       .service = request.service,
-       .timeout = request.timeout,
-       .weight = request.weight,
-       .status = Status::kMissed,
-       .miss_reason = is_shed ? MissReason::kRefused : MissReason::kShardFailed,
-       .finished_after = age,
-       .demoted_after = is_shed ? std::optional(age) : std::nullopt,
-       .demotion_cause = shedding_cause,
-       .flow_count = static_cast<uint32_t>(request.GetShardCount()),
-       .client_id = handle.client,
-       .callback_delay = request.callback_delay});
+  services.environment.RecordOutcome({.id = request.id,
+                                      .owner_uid = uid,
+                                      .service = request.service,
+                                      .timeout = request.timeout,
+                                      .weight = request.weight,
+                                      .status = Status::kMissed,
+                                      .miss_reason = reason,
+                                      .finished_after = age,
+                                      .demoted_after = is_shed ? std::optional(age) : std::nullopt,
+                                      .demotion_cause = shedding_cause,
+                                      .flow_count = static_cast<uint32_t>(request.GetShardCount()),
+                                      .client_id = handle.client,
+                                      .callback_delay = request.callback_delay});
+}
+
+void RecordRefusedGather(NodeServices& services, RequestHandle handle, uint32_t uid,
+                         const GatherRequest& request) {
+  ++services.metrics.gathers_started;
+  RecordUnsentGather(services, handle, uid, request, MissReason::kRefused);
 }
 
 void ReportShedGather(NodeServices& services, RequestHandle handle, const Query& query,
@@ -134,7 +140,7 @@ void ReportShedGather(NodeServices& services, RequestHandle handle, const Query&
         GatherUpdate{.status = Status::kMissed, .miss_reason = MissReason::kRefused}}) {
     services.environment.SendReply(handle, GatherProgress{.update = update});
   }
-  RecordUnsentGather(services, handle, query.uid, request, &cause);
+  RecordUnsentGather(services, handle, query.uid, request, MissReason::kRefused, &cause);
 }
 
 void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& request,

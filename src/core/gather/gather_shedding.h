@@ -15,10 +15,13 @@ Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey
 std::optional<DemotionCause> CheckGather(LoadShedder& shedder, ReplicaSelector& selector,
                                          Query& query, const GatherRequest& request);
 
-// Records the outcome of a gather that has sent no request. Without `shedding_cause`, all of its
-// shards count as failed.
+// Records the outcome of a gather that has sent no request.
 void RecordUnsentGather(NodeServices& services, RequestHandle handle, uint32_t uid,
-                        const GatherRequest& request, const DemotionCause* shedding_cause);
+                        const GatherRequest& request, MissReason reason,
+                        const DemotionCause* shedding_cause = nullptr);
+// The same for a gather that is not started, because it exceeds a limit of its lead.
+void RecordRefusedGather(NodeServices& services, RequestHandle handle, uint32_t uid,
+                         const GatherRequest& request);
 // Ends a gather that CheckGather has shed, without creating any state for it.
 void ReportShedGather(NodeServices& services, RequestHandle handle, const Query& query,
                       const GatherRequest& request, const DemotionCause& cause);

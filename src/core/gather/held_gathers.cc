@@ -1,6 +1,7 @@
 #include "core/gather/held_gathers.h"
 
 #include "base/error.h"
+#include "core/gather/gather_shedding.h"
 
 namespace coflow {
 namespace {
@@ -51,6 +52,7 @@ bool HeldGathers::IsResolvable(uint32_t uid, const GatherRequest& request) {
 
 Result<> HeldGathers::Add(Entry entry) {
   if (entries_.size() == kMaxHeldGatherCount) {
+    RecordRefusedGather(services_, entry.handle, entry.uid, entry.request);
     return MakeError(ErrorCode::kResourceExhausted,
                      "host {} has not loaded its directory, and {} gathers already wait for it",
                      services_.options.host, entries_.size());

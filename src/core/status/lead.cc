@@ -208,6 +208,14 @@ Result<bool> Lead::AdvanceOpen(FlowListBuilder& builder, ListSource source,
         .map([] { return true; });
   }
   ++services_.metrics.coflows_refused;
+  services_.environment.RecordOutcome({.id = spec.id,
+                                       .rank = spec.rank,
+                                       .owner_uid = spec.owner_uid,
+                                       .timeout = spec.timeout,
+                                       .weight = spec.weight,
+                                       .status = Status::kMissed,
+                                       .miss_reason = MissReason::kRefused,
+                                       .flow_count = spec.flow_count});
   Time& watermark = refusal_watermarks_.try_emplace(spec.owner_uid, Time::min()).first->second;
   watermark = std::max(watermark, GetCreationTime(spec));
   return tl::unexpected(CheckRoom(spec.owner_uid).error());
