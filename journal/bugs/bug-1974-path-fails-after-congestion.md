@@ -5,7 +5,7 @@ Severity: missed deadlines
 
 **Found by** the independent, model-run test of the fixes for control traffic.
 
-**Symptom** One host's datagrams have a delay of 100 ms and 10% loss for 6 s. Then the path from its own source port to one receiver fails. Every coflow between the two misses for 25 s, although its other ports work. On 0.7.0 none misses.
+**Symptom** One host's datagrams have a delay of 100 ms and 10% loss for 6 s. Then the path from its own source port to one receiver fails. Every coflow between the two misses for 25 s, although its other ports work. Release 0.7.0 changes its port within 2 s.
 After the longer route of K1971, they still missed after 50 s.
 
 **Cause** `SourcePortSelector::TryStartRound` starts no search while `GetQueueDelay` is positive. Only a timely Pong clears that delay, and the failed path delivers none. It expires after four Ping intervals: up to 128 s.
