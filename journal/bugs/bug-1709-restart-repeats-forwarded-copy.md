@@ -12,6 +12,6 @@ Severity: other
 **Fix.** For a flow of at least 8 MiB, the receiver logs the holder by repeating the flow's record. The holder keeps the prefix until the deadline
 while the receiver is silent, and for 10 s after its restart.
 
-**Cost.** One more sync for such a flow. The prefix of a lost receiver's copy counts in the holder's quota until the deadline, and delays no drain.
+**Cost.** One more sync for such a flow. The prefix of a lost receiver's copy counts in the holder's quota, and delays no drain. K1941 has since limited it to `host_loss_timeout`.
 
 **Tests.** `CopyPlacementTest.ForwardedCopyResumesAfterItsReceiversRestart`, `fleet/receiver_restart_repeats_forwarded_flow`.

@@ -332,5 +332,24 @@ TEST_F(CopyPlacementTest, ForwardedCopyResumesAfterItsReceiversRestart) {
   }
 }
 
+// K1941.
+TEST_F(CopyPlacementTest, UnfinishedCopyOfALostReceiverFreesItsQuota) {
+  constexpr uint64_t kFlowBytes = 9 << 20;
+  for (const bool is_removed : {false, true}) {
+    SCOPED_TRACE(is_removed);
+    SimulatedClusterOptions options{.host_count = 5};
+    options.node.storage_quota_bytes = kFlowBytes * 5 / 2;
+    Start(std::move(options));
+    Launch(1, {.timeout = 1h, .flows = {{0, 0, 0}}}, kFlowBytes);
+    ASSERT_TRUE(cluster->RunUntil(
+        [&] { return GetHost(1).GetMetrics().payload_bytes_received > kFlowBytes / 10; }));
+    GetHost(0).Kill();
+    if (is_removed) cluster->SetMembers({0}, /*is_member=*/false);
+    cluster->RunFor(is_removed ? 11s : NodeOptions().host_loss_timeout + 1s);
+    const Coflow coflow = Launch(1, {.timeout = 20s, .flows = {{0, 2, 1}}}, kFlowBytes);
+    EXPECT_EQ(GetError(coflow.sends[0]), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

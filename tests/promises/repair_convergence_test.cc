@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "core/hash_order.h"
+#include "core/retention/repair_tuning.h"
 #include "promises/rebuild_fixture.h"
 
 namespace coflow {
@@ -263,6 +264,33 @@ TEST_F(RepairConvergenceTest, MirrorLeavesItsHoldersRackOnceAnotherTakesIt) {
     cluster->RunFor(15s);
     ExpectFlowsAfterDiskLoss(kReceiverHost);
   }
+}
+
+// K1940. The checks of the restarted holder stall, so the handovers end before their flows' turn.
+TEST_F(RepairConvergenceTest, HandoverConfirmsTheCopyOfAHolderThatHasRestarted) {
+  constexpr FlowId kLocalFlowCount = RepairTuning::kMaxFirstCopyTaskCount + 100;
+  std::vector<ExpectedFlow> flows;
+  for (FlowId id = 0; id <= kLocalFlowCount; ++id)
+    flows.push_back({id, kReceiverHost, id < kLocalFlowCount ? kReceiverHost : kHolderHost});
+  stored = Create(kLeadHost, {.timeout = 600s, .flows = flows});
+  Open(stored);
+  for (FlowId id = 0; id < kLocalFlowCount; ++id) Send(stored, flows[id], 10);
+  cluster->RunFor(3s);
+  ASSERT_EQ(GetHost(kLeadHost).GetMetrics().held_copies, kLocalFlowCount);
+  DropFrames<CopyResultFrame>(INT_MAX);
+  GetHost(kLeadHost).SetDraining(true);
+  ASSERT_TRUE(cluster->RunUntil([&] { return CountCopies() > kLocalFlowCount; }));
+  Restart(kLeadHost);
+  cluster->RunFor(100ms);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source != kLeadHost || !HasFrame<CopyResultFrame>(datagram);
+  });
+  cluster->RunFor(1s);
+  cluster->GetFabric().SetFilter(nullptr);
+  const Log send = Send(stored, flows.back(), 10);
+  cluster->RunFor(10s);
+  ASSERT_FALSE(send->replies.empty());
+  EXPECT_EQ(GetError(send), std::nullopt);
 }
 
 }  // namespace

@@ -150,14 +150,19 @@ void CopyReceiver::StartSink(Sink& sink, HostId source) {
   sink.Start(source, 0);
 }
 
-// A silent source repeats its offer if it returns. One that runs has chosen another host.
+// A silent source repeats its offer if it returns. One that runs has chosen another host. The
+// prefix reserves the quota of the whole flow, so it does not wait for a lost source.
 void CopyReceiver::HandleIdleTimeout(Sink& sink) {
-  const Time now = ports_.GetServices().now;
-  const bool is_silent =
-      ports_.GetPeers().GetLastDatagramTime(sink.source) < now - kCopyIdleTimeout / 2;
-  if (!is_silent || now >= sink.resume_expiry) return FinishCopy(sink, std::nullopt);
+  const NodeServices& services = ports_.GetServices();
+  const Time now = services.now;
+  const Time heard_time = ports_.GetPeers().GetLastDatagramTime(sink.source);
+  const Time expiry = std::min(sink.resume_expiry, heard_time + services.options.host_loss_timeout);
+  if (heard_time >= now - kCopyIdleTimeout / 2 || now >= expiry ||
+      !services.options.membership->Contains(sink.source)) {
+    return FinishCopy(sink, std::nullopt);
+  }
   sink.Detach();
-  sink.idle_timer.Set(now + kCopyIdleTimeout);
+  sink.idle_timer.Set(std::min(now + kCopyIdleTimeout, expiry));
 }
 
 void CopyReceiver::HandleData(HostId peer, const DataFrame& frame) {

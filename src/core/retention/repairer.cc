@@ -562,6 +562,7 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
                                             : holding->manifest->SetHolder(*flow, peer);
     if (holding->manifest->WriteParts(/*includes_last_part=*/false))
       AcknowledgeHandover(*task.handover);
+    ConfirmCopy(peer, frame.key, frame.attempt);
   }
   FinishTask(id.first, id.second);
 }
