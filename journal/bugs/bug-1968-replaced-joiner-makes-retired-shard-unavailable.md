@@ -6,7 +6,7 @@ Severity: other
 **Found by** the independent, model-run test of the fixes for shards and versions.
 
 **Symptom.** A joiner is killed, another host takes over its shard, and later gives it up with `UpdateService`. Gathers then get `kUnavailable`, "host 56710 did until it stopped responding", instead of
-`kNotFound` (V2). `docs/directory.md` allows that only if the host that *last* served the shard is silent. 0.7.0 gives `kNotFound`.
+`kNotFound` (V2). `docs/directory.md` allows that only if the host that *last* served the shard is silent. It still does so after 640 s. 0.7.0 gives `kNotFound`.
 
 **Cause.** `HostTable::FindLostReplica` finds any lost record that lists the shard, even if a live host has served it since. By the code, the record stays until 128 later ones displace it, and hosts that start load it too.
 A retired version that such a joiner served is affected likewise.
