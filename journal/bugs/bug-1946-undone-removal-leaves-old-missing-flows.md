@@ -1,6 +1,6 @@
 # K1946: After an undone removal of the lead, Read of a missed coflow omits a flow silently
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the fixes for stored data.
@@ -10,9 +10,12 @@ Severity: wrong answer
 **Symptom** A receiver has one of two flows when it lists the lead in `removed_host_ids` for 6 s. The coflow goes on, and misses while the receiver is down. After the receiver's first start, `Read` rightly
 fails with `kMissed`. After its second, `Read` succeeds with no flow and `missing_flows` [1], so flow 0 is in neither list. 0.7.0 returns flow 0.
 
-**Cause** By the code. The removal closes the holding, which logs its missing flows. `Inventory::ResumeHolding` clears that list only in memory, and `EnterState` only for a sealed holding.
+**Cause** The removal closes the holding, which logs its missing flows. `Inventory::ResumeHolding` clears that list only in memory, and `EnterState` only for a sealed holding.
 The first start suspends the holding, and records the miss with an empty manifest. The second restores the old list beside that manifest, so `has_whole_list` in `Readers::AdvanceRead` is true.
 
-**Fix** Let `ResumeHolding` log a record that revokes the list, or store the list's digest in the receiver's fact.
+**Fix** The logged list has the digest of its manifest, and a start drops a list whose digest is not the fact's. Unlike a record that revokes the list, that also covers a
+restored disk, and a crash before the fact was written.
 
-**Tests** `tests/reproductions/history/undone_removal_leaves_old_missing_flows.py`: broken in 3 of 3 runs; the control held in 2 of 2, and 0.7.0 in 1 of 1.
+**Cost** One trailing field, which needs no conversion. A list that an earlier release has logged is trusted as before.
+
+**Tests** `RevokedReportTest.ListOfMissingFlowsCountsOnlyWithItsManifest`, `history/undone_removal_leaves_old_missing_flows`.

@@ -360,5 +360,24 @@ TEST_F(RevokedReportTest, ReleaseOfAnUnsealedReceiverDuringTheRemovalOfTheLeadFa
   EXPECT_EQ(GetStatusUpdate().status, Status::kMissed);
 }
 
+// K1946. The removal logs a list of missing flows, and the first start discards the manifest.
+TEST_F(RevokedReportTest, ListOfMissingFlowsCountsOnlyWithItsManifest) {
+  coflow = Create(
+      kLead, {.timeout = 600s, .flows = {{0, kReceiver, kSender}, {1, kReceiver, kLastSender}}});
+  Open(coflow);
+  SendFlow(0);
+  cluster->RunFor(2s);
+  RemoveLeadAt(kReceiver, 6s);
+  UndoRemoval();
+  cluster->RunFor(5s);
+  GetHost(kReceiver).Kill();
+  ASSERT_EQ(GetError(GetHost(kLead).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  for (int count = 0; count < 2; ++count) {
+    Restart(kReceiver);
+    cluster->RunFor(2s);
+    EXPECT_EQ(GetError(GetHost(kReceiver).Submit(ReadRequest{coflow.spec})), ErrorCode::kMissed);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

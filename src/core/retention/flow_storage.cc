@@ -88,8 +88,8 @@ FlowLocation FlowStorage::AddFlow(const Attempt& attempt, HostId sender, Payload
   return is_blob ? FlowLocation{} : FlowLocation{RestorePayload(std::move(payload))};
 }
 
-void FlowStorage::LogMissingFlows(const std::vector<FlowId>& flow_ids) {
-  AppendRecord(FlowListRecord{}, MemoryPayload::Copy(Encode(flow_ids)));
+void FlowStorage::LogMissingFlows(const MissingFlowList& list) {
+  AppendRecord(FlowListRecord{}, MemoryPayload::Copy(Encode(list)));
 }
 
 void FlowStorage::LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size) {

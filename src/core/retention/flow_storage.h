@@ -8,6 +8,19 @@
 
 namespace coflow {
 
+// The payload of a FlowListRecord.
+struct MissingFlowList {
+  std::vector<FlowId> flow_ids;
+  // Of the manifest that has the other flows. Absent in the logs of 0.7.0 and earlier.
+  std::optional<ManifestDigest> digest;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(flow_ids);
+    SerializeTrailingFields(codec, digest);
+  }
+};
+
 class FlowStorage {
  public:
   // `spec` is read at the first write.
@@ -37,7 +50,7 @@ class FlowStorage {
   void LogSuspect(const Attempt& attempt);
   // Undoes LogSuspect.
   void LogIntact(const Attempt& attempt);
-  void LogMissingFlows(const std::vector<FlowId>& flow_ids);
+  void LogMissingFlows(const MissingFlowList& list);
   void LogMissingFlowReleases(std::vector<FlowId> flow_ids);
   // The prefix of `attempt` that an earlier incarnation left in its blob. Only the first call for a
   // flow can find one.

@@ -262,7 +262,7 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
   // The end of a coflow without any stored flow logs no list.
   if (is_first_release && holding.unreleased_missing_flows && holding.missing_flows &&
       manifest.GetFlows().empty())
-    holding.storage.LogMissingFlows(*holding.missing_flows);
+    holding.storage.LogMissingFlows({*holding.missing_flows, manifest.GetDigest()});
   holding.storage.LogMissingFlowReleases(std::move(released_ids));
   for (const FlowId flow_id : flow_ids) {
     const ManifestFlow* flow = manifest.FindFlow(flow_id);

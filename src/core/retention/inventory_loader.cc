@@ -5,9 +5,11 @@
 namespace coflow {
 
 void InventoryLoader::RestoreMissingFlows(CoflowKey key, const PayloadRef& payload) {
-  auto flow_ids = LoadValue<std::vector<FlowId>>(payload);
+  auto list = LoadValue<MissingFlowList>(payload);
   Holding* holding = inventory_.FindHolding(key);
-  if (flow_ids && holding != nullptr) holding->missing_flows = std::move(*flow_ids);
+  if (!list || holding == nullptr) return;
+  holding->missing_flows = std::move(list->flow_ids);
+  origins_[key].missing_list_digest = list->digest;
 }
 
 void InventoryLoader::RestoreSpec(CoflowKey key, const CoflowSpec& spec) {
@@ -125,7 +127,7 @@ bool InventoryLoader::HasUnloadedHoldings() const {
 bool InventoryLoader::MayHaveLostManifest(CoflowKey key, bool has_fact) const {
   const auto origin = origins_.find(key);
   if (origin == origins_.end()) return false;
-  const auto& [first_sequence, version] = origin->second;
+  const auto& [first_sequence, version, missing_list_digest] = origin->second;
   const bool is_inherited = inventory_.incarnations_.IsInherited(first_sequence);
   // Only a directory that was never restored shows that there has been no manifest.
   if (!version) return is_inherited;
@@ -198,7 +200,12 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   inventory_.DiscardManifest(*holding);
   if (has_manifest) holding->manifest = std::move(manifest_);
   holding->digest = fact->digest;
-  if (!has_manifest) holding->missing_flows.reset();
+  // The list can be from before the holding was resumed, or its manifest discarded.
+  const auto origin = origins_.find(key);
+  if (!has_manifest || (origin != origins_.end() && origin->second.missing_list_digest.value_or(
+                                                        fact->digest) != fact->digest)) {
+    holding->missing_flows.reset();
+  }
   holding->outcome = fact->outcome;
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;

@@ -47,7 +47,8 @@ class InventoryLoader {
   // What the log had of a holding before the catch-up.
   struct Origin {
     LogSequence first_sequence = 0;
-    std::optional<FactVersion> manifest_version;  // Of its sealed or unreadable manifest.
+    std::optional<FactVersion> manifest_version;        // Of its sealed or unreadable manifest.
+    std::optional<ManifestDigest> missing_list_digest;  // See MissingFlowList.
   };
 
   [[nodiscard]] bool MayHaveLostManifest(CoflowKey key, bool has_fact) const;

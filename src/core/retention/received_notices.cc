@@ -254,7 +254,8 @@ void ReceivedCoflow::CloseSlice() {
     } else if (holding_ && holding->state == HoldingState::kOpen &&
                flows_.size() == listed_count_) {
       ReportLateFlows();
-      if (missing_flows_.size() < flows_.size()) holding->storage.LogMissingFlows(missing_flows_);
+      if (missing_flows_.size() < flows_.size())
+        holding->storage.LogMissingFlows({missing_flows_, holding->manifest->GetDigest()});
       holding->missing_flows = std::exchange(missing_flows_, {});
     } else if (holding_) {
       ReportLateFlows();
