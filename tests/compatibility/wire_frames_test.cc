@@ -77,22 +77,26 @@ std::string EncodeSampleFrame() {
   return FormatFrame(bytes) + "\n";
 }
 
-// The sample that 0.5.0 or 0.6.0 made: what was added since has its default value.
+// The sample that release 0.`minor_version`.0 made: what was added since has its default value.
 template <typename Message>
-std::vector<std::byte> EncodeReleasedSample(bool is_060, int trailing_field_count) {
+std::vector<std::byte> EncodeReleasedSample(int minor_version, int trailing_field_count) {
+  const bool has_flags_of_060 = minor_version >= 6;
+  const bool has_flags_of_070 = minor_version >= 7;
   Message frame;
-  FieldNumberer(trailing_field_count, is_060)(frame);
-  if constexpr (std::is_same_v<Message, WitnessStateFrame>) frame.is_leaving = false;
-  if constexpr (std::is_same_v<Message, WitnessOpenFrame>) frame.is_irreplaceable = false;
+  FieldNumberer(trailing_field_count, has_flags_of_060)(frame);
+  if constexpr (std::is_same_v<Message, RecordPageFrame>) frame.awaits_silent_hosts = false;
+  if constexpr (std::is_same_v<Message, WitnessStateFrame>) frame.is_leaving &= has_flags_of_070;
+  if constexpr (std::is_same_v<Message, WitnessOpenFrame>)
+    frame.is_irreplaceable &= has_flags_of_070;
   if constexpr (std::is_same_v<Message, PongFrame>) {
-    frame.has_failed_disk &= is_060;
-    frame.has_other_address &= is_060;
-    frame.is_from_other_port = false;
+    frame.has_failed_disk &= has_flags_of_060;
+    frame.has_other_address &= has_flags_of_060;
+    frame.is_from_other_port &= has_flags_of_070;
   }
-  if constexpr (std::is_same_v<Message, StatusFrame>) frame.is_deadline_lost &= is_060;
+  if constexpr (std::is_same_v<Message, StatusFrame>) frame.is_deadline_lost &= has_flags_of_060;
   if constexpr (std::is_same_v<Message, WitnessStateFrame>) {
-    frame.has_had_facts &= is_060;
-    frame.may_erase_facts &= is_060;
+    frame.has_had_facts &= has_flags_of_060;
+    frame.may_erase_facts &= has_flags_of_060;
   }
   std::vector<std::byte> bytes;
   EncodeFrame(bytes, frame);
@@ -116,13 +120,13 @@ bool HasOnlyDefaultAdditions(Bytes released, Bytes actual) {
 }
 
 // Never edit those files.
-void ExpectReleasedFrames(const std::string& version, size_t expected_frame_count) {
-  constexpr int kMaxTrailingFieldCount = 8;
+void ExpectReleasedFrames(int minor_version, size_t expected_frame_count) {
+  constexpr int kMaxTrailingFieldCount = 32;
   const auto encoders = []<typename... Messages>(const std::variant<Messages...>*) {
     return std::array{&EncodeReleasedSample<Messages>...};
   }(static_cast<const Frame*>(nullptr));
-  const bool is_060 = version == "0.6.0";
-  std::ifstream file(SOURCE_DIRECTORY "/wire_frames_" + version + ".txt");
+  const bool is_060 = minor_version == 6;
+  std::ifstream file(SOURCE_DIRECTORY "/wire_frames_0." + std::to_string(minor_version) + ".0.txt");
   size_t frame_count = 0;
   for (std::string line; std::getline(file, line); ++frame_count) {
     SCOPED_TRACE(line);
@@ -142,8 +146,8 @@ void ExpectReleasedFrames(const std::string& version, size_t expected_frame_coun
     });
     // The sample has the trailing fields of that release, and no later ones.
     std::vector<std::byte> sample;
-    for (int count = 0; count <= (is_060 ? kMaxTrailingFieldCount : 0); ++count) {
-      sample = encoders.at(frame_count)(is_060, count);
+    for (int count = 0; count <= (minor_version >= 6 ? kMaxTrailingFieldCount : 0); ++count) {
+      sample = encoders.at(frame_count)(minor_version, count);
       if (HasOnlyDefaultAdditions(expected, sample)) break;
     }
     EXPECT_TRUE(HasOnlyDefaultAdditions(expected, sample)) << FormatFrame(sample);
@@ -152,9 +156,11 @@ void ExpectReleasedFrames(const std::string& version, size_t expected_frame_coun
   EXPECT_EQ(frame_count, expected_frame_count);
 }
 
-TEST(ReleasedMessagesTest, WireFramesOf050) { ExpectReleasedFrames("0.5.0", 34); }
+TEST(ReleasedMessagesTest, WireFramesOf050) { ExpectReleasedFrames(5, 34); }
 
-TEST(ReleasedMessagesTest, WireFramesOf060) { ExpectReleasedFrames("0.6.0", 40); }
+TEST(ReleasedMessagesTest, WireFramesOf060) { ExpectReleasedFrames(6, 40); }
+
+TEST(ReleasedMessagesTest, WireFramesOf070) { ExpectReleasedFrames(7, 46); }
 
 TEST(ReleasedMessagesTest, WireFrames) {
   const std::string actual = []<typename... Messages>(const std::variant<Messages...>*) {
