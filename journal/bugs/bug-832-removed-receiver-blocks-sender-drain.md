@@ -13,5 +13,6 @@ Severity: other
 
 **Cost.** None.
 
-**Tests.** `RemovedLeadSendTest.SendEndsOnceItsReceiverIsRemovedAndItsLeadHasNoRecord`, which failed without the fix. Script:
+**Tests.** `RemovedLeadSendTest.SendEndsOnceItsReceiverIsRemovedAndItsLeadHasNoRecord`, which failed without the fix, and
+`SenderOfAStoredFlowDrainsOnceItsReceiverIsRemovedAndItsLeadHasNoRecord`. Script:
 `history/removed_receiver_blocks_sender_drain`.

@@ -22,6 +22,27 @@ TEST_F(RemovedLeadSendTest, SendEndsOnceItsReceiverIsRemovedAndItsLeadHasNoRecor
   }
 }
 
+// K832: neither the flow nor its copy may block the sender's drain.
+TEST_F(RemovedLeadSendTest,
+       SenderOfAStoredFlowDrainsOnceItsReceiverIsRemovedAndItsLeadHasNoRecord) {
+  for (const bool restarts_first : {true, false}) {
+    Start({.host_count = 7});
+    GetHost(2).Kill();
+    const Coflow coflow =
+        Launch(0, {.timeout = 500ms, .finish_late = true, .flows = {{0, 2, 1}}}, 1000);
+    for (const bool is_first_step : {true, false}) {
+      cluster->RunFor(10s);
+      is_first_step == restarts_first ? Restart(0) : cluster->SetMembers({2}, false);
+    }
+    cluster->RunFor(10s);
+    EXPECT_EQ(GetHost(1).GetMetrics().sending_coflows, 0U);
+    EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kOutcomeUnknown);
+    GetHost(1).SetDraining(true);
+    EXPECT_TRUE(
+        cluster->RunUntil([&] { return CountDrainWork(GetHost(1).GetMetrics()) == 0; }, 20s));
+  }
+}
+
 TEST_F(RemovedLeadSendTest, SendEndsOnceItsLeadAndReceiverAreDeclaredRemoved) {
   for (const bool finish_late : {false, true}) {
     Start({.host_count = 6});
