@@ -1,6 +1,6 @@
 # K1945: After an undone removal, the loss of a receiver's disk loses its earlier manifests
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the fixes for stored data.
@@ -14,6 +14,8 @@ A restart of the receiver in between does not help. 0.7.0 has the bug too.
 **Cause** By the code. The deputy erases the facts, and leaves its watermark in the set as `erased_version`. The owner returns, adopts that set, and sends its facts to the witnesses with their old versions (`FactLog::HandleScanEnd`).
 It keeps them only because its own watermark is not below `erased_version`. An empty directory has no watermark, so `FactLog::EraseObsoleteFacts` erases every fact up to that version after the merge.
 
-**Fix** An owner that adopts a deputy's `erased_version` should rewrite its facts up to that version, and count as lagging until that is committed.
+**Fix** An owner rewrites its facts up to the set's `erased_version`, once it is elected with that set and in each catch-up. `lagging_witnesses` is above 0 until the witnesses have synced them.
+The cost is one more write of each such fact.
 
-**Tests** `tests/reproductions/history/undone_removal_loses_manifest_with_disk.py`: broken in 4 of 4 runs, one of them with `--restart`, and in 1 of 1 on 0.7.0; the control held in 2 of 2.
+**Tests** `MembershipTest.FactsThatADeputyHasErasedSurviveADiskLossAfterTheRemovalIsUndone`, which failed without the fix.
+`tests/reproductions/history/undone_removal_loses_manifest_with_disk.py`: before the fix, broken in 4 of 4 runs, one of them with `--restart`, and in 1 of 1 on 0.7.0; the control held in 2 of 2.

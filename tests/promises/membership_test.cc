@@ -359,6 +359,33 @@ TEST_F(MembershipTest, FactsOfARemovedHostAreFreedAfterCopyRetention) {
   EXPECT_EQ(cluster->SumMetrics().witness_facts, 0U);
 }
 
+// K1945.
+TEST_F(MembershipTest, FactsThatADeputyHasErasedSurviveADiskLossAfterTheRemovalIsUndone) {
+  for (const bool restarts : {false, true}) {
+    SCOPED_TRACE(restarts);
+    SimulatedClusterOptions options{.host_count = 5};
+    options.node.copy_retention = 5s;
+    Start(std::move(options));
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(20s);
+    const uint64_t witness_fact_count = cluster->SumMetrics().witness_facts;
+    cluster->GetFabric().Partition({0});
+    cluster->SetMembers({0}, false);
+    cluster->RunFor(20s);
+    ASSERT_LT(cluster->SumMetrics().witness_facts, witness_fact_count);
+    cluster->SetMembers({0}, true);
+    cluster->GetFabric().HealPartitions();
+    ASSERT_TRUE(cluster->RunUntil(
+        [&] {
+          const NodeMetrics metrics = cluster->SumMetrics();
+          return metrics.witness_facts >= witness_fact_count && metrics.lagging_witnesses == 0;
+        },
+        kRepairTime));
+    if (restarts) Restart(0);
+    ExpectFlowAfterDiskLoss(coflow);
+  }
+}
+
 TEST_F(MembershipTest, HostWithoutARecordDoesNotSayThatFlowsWereReleased) {
   const Coflow coflow = StoreCoflow();
   for (HostId host = 0; host <= 3; ++host) LoseHost(host);

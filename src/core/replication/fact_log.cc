@@ -351,9 +351,13 @@ bool FactLog::WasErasedByWriter(FactVersion version) const {
          version > deputy_erased_version_;
 }
 
+// A deputy erases the facts of a removed owner, which keeps them if the removal is undone. Under
+// their old versions, EraseObsoleteFacts would erase them after the loss of its disk.
 void FactLog::AddRewrites(absl::btree_set<FactId> ids, bool are_inherited) {
+  rewritten_erased_version_ = group_.GetWitnessSet().erased_version;
   for (const auto& [id, entry] : table_.GetFacts()) {
-    if (IsOfOtherHistory(entry.version)) ids.insert(id);
+    if (IsOfOtherHistory(entry.version) || entry.version <= rewritten_erased_version_)
+      ids.insert(id);
   }
   std::vector<FactChange> facts;
   for (const FactId& id : ids) facts.push_back(table_.GetCurrentValue(id));
@@ -374,7 +378,16 @@ void FactLog::RewriteSlice() {
     ApplyChange(fact.id,
                 is_inherited ? callbacks_.inherit_fact(fact, assume_current_) : fact.value);
   }
-  rewrites_.empty() ? group_.ScheduleUpdate() : progress_timer_.Set(services_.now + kSliceInterval);
+  if (!rewrites_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
+  if (IsCaughtUp()) SyncWitnesses();
+  group_.ScheduleUpdate();
+}
+
+void FactLog::SyncWitnesses() {
+  for (WitnessLink& link : group_.GetLinks()) {
+    link.MarkFillIndex();
+    link.stream.RequestSync(0s);
+  }
 }
 
 void FactLog::FinishMerge() {
@@ -394,6 +407,11 @@ void FactLog::AdvanceCatchUp() {
   if (state_ == CatchUpState::kMerging) {
     if (!group_.HasReadQuorum()) return;
     FinishMerge();
+  }
+  if (const FactVersion version = group_.GetWitnessSet().erased_version;
+      IsCaughtUp() && group_.GetState() == CoordinatorState::kElected && version.epoch != 0 &&
+      version != rewritten_erased_version_) {
+    AddRewrites({}, /*are_inherited=*/false);
   }
   if (!rewrites_.empty()) RewriteSlice();
   if (IsCaughtUp() || !rewrites_.empty()) return;
@@ -425,12 +443,7 @@ void FactLog::AdvanceCatchUp() {
   }
   SetState(state_, CatchUpState::kCaughtUp);
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
-  if (NeedsHeartbeats(table_, group_.GetWitnessSet())) {
-    for (WitnessLink& link : group_.GetLinks()) {
-      link.MarkFillIndex();
-      link.stream.RequestSync(0s);
-    }
-  }
+  if (NeedsHeartbeats(table_, group_.GetWitnessSet())) SyncWitnesses();
   ApplyDeferredErasures();
   group_.ScheduleUpdate();
   callbacks_.on_caught_up();
@@ -492,7 +505,8 @@ void FactLog::AddGauges(NodeMetrics& metrics) const {
   metrics.conflicting_histories = state == HistoryState::kConflicting || table_.HasConflict();
   metrics.needs_recovery =
       state == HistoryState::kNeedsRecovery || state == HistoryState::kConflicting;
-  metrics.lagging_witnesses += group_.CountLaggingWitnesses();
+  metrics.lagging_witnesses +=
+      std::max<size_t>(group_.CountLaggingWitnesses(), IsCaughtUp() && !rewrites_.empty());
   // Nobody tells a witness of a release once this host has left the cluster.
   metrics.witnessed_hosts +=
       is_draining_ && std::ranges::any_of(group_.GetLinks(), [](const WitnessLink& link) {

@@ -181,9 +181,12 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   void AdvanceCommit();
   void RunWaiters(std::deque<Waiter>& waiters);
   void EraseObsoleteFacts(FactVersion erased_version);
-  // Schedules the rewrite of `ids`, and of every fact of another history.
+  // Schedules the rewrite of `ids`, and of every fact of another history or up to the set's
+  // erased_version.
   void AddRewrites(absl::btree_set<FactId> ids, bool are_inherited);
   void RewriteSlice();
+  // Each witness counts as lagging until it has synced the changes so far.
+  void SyncWitnesses();
   void FinishMerge();
   void AdvanceCatchUp();
   void CheckClocks();
@@ -202,6 +205,8 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   FactGroups deferred_erasures_;
   absl::btree_set<FactId> differing_ids_;
   std::deque<Rewrite> rewrites_;
+  FactVersion rewritten_erased_version_;  // The set's erased_version at the last AddRewrites.
+
   FactVersion merged_watermark_;       // The highest of the replicas that the catch-up has merged.
   FactVersion deputy_erased_version_;  // Up to this version, a deputy may have erased the facts.
   bool has_history_ = false;           // A merged replica had a watermark.
