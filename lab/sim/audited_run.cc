@@ -140,6 +140,7 @@ void AuditedRun::AuditRound() {
 }
 
 SeedReport AuditedRun::FinishReport() {
+  report_.violations.Merge(disks_.GetViolations());
   report_.exempt_read_failure_count = checker_.GetExpectedErrorCount();
   report_.remedy_count = operator_.GetRemedyCount();
   report_.orphan_count = cluster_.SumMetrics().orphaned_flows;

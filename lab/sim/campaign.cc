@@ -109,6 +109,7 @@ class SeedRun final : private EventSink {
       recovery_operator_.ReportRemedies(report.violations);
     }
     report.violations.Merge(violations);
+    report.violations.Merge(disks_.GetViolations());
     report.violations.Merge(membership_operator_.GetViolations());
     for (const std::string& error : injector_.GetStartErrors()) {
       report.violations.Add("progress", error);

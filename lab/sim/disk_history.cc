@@ -32,6 +32,47 @@ std::set<CopyId> DiskHistory::ReadCurrentFlows(HostId host) {
   return disk.GetContents().flows;
 }
 
+DiskContents DiskHistory::ReadSyncedContents(HostId host) {
+  MemoryFileSystem file_system;
+  file_system.Restore(cluster_.GetHost(host).GetFileSystem().TakeSnapshot());
+  file_system.LosePower(cluster_.GetTime().time_since_epoch().count());
+  Disk disk{host, file_system.TakeSnapshot(), handed_over_copies_[host]};
+  return disk.GetContents();
+}
+
+void DiskHistory::HandleHandovers(HostId holder, std::span<const CopyHandover> handovers) {
+  std::map<HostId, DiskContents> disks;
+  const auto has_copy = [&](HostId host, const CopyId& id) {
+    if (!disks.contains(host)) disks[host] = ReadSyncedContents(host);
+    return disks[host].flows.contains(id);
+  };
+  for (const auto& [id, is_surplus, query_time] : handovers) {
+    handed_over_copies_[holder].push_back(id);
+    // The receiver's evidence is newer than the query, so only a later fault can invalidate it.
+    if (!is_surplus || query_time <= last_replacement_time_ ||
+        releases_.contains({id.receiver, id.key})) {
+      continue;
+    }
+    bool has_other_copy = false;
+    for (size_t index = 0; index < cluster_.GetOptions().host_count && !has_other_copy; ++index) {
+      const auto host = static_cast<HostId>(index);
+      has_other_copy = host != holder && host != id.receiver && has_copy(host, id);
+    }
+    if (has_other_copy && has_copy(id.receiver, id)) continue;
+    violations_.Add(
+        "P1/erased-surplus",
+        fmt::format("at {:.3f} s, host {} erased flow {} of key {:x} as surplus, "
+                    "although {} has it synced",
+                    ToSeconds(cluster_.GetTime().time_since_epoch()), holder, id.flow_id, id.key,
+                    has_other_copy ? "only another holder" : "no other holder"));
+  }
+}
+
+void DiskHistory::HandleStart(HostId host) {
+  Node& node = cluster_.GetHost(host).GetNode();
+  std::erase_if(handed_over_copies_[host], [&](const CopyId& id) { return node.HasCopy(id); });
+}
+
 DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
   Checkpoint& checkpoint = checkpoints_.emplace_back(
       Checkpoint{.time = cluster_.GetTime(), .omitted_hosts = omitted_hosts_});
@@ -46,6 +87,7 @@ DiskHistory::Checkpoint& DiskHistory::AddCheckpoint() {
 void DiskHistory::HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                                         bool is_undeclared_rollback) {
   replaced_disks_.insert(host);
+  last_replacement_time_ = cluster_.GetTime();
   handed_over_copies_.erase(host);
   Checkpoint& checkpoint = AddCheckpoint();
   checkpoint.damaged_disk = Disk{host, std::move(old_disk)};

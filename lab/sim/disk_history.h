@@ -46,6 +46,9 @@ class DiskHistory final : private DiskObserver {
   // The flows and copies that the disk of `host` has now, without those that it has handed over.
   [[nodiscard]] std::set<CopyId> ReadCurrentFlows(HostId host);
 
+  // The erasures of surplus copies that left a flow with fewer than two.
+  [[nodiscard]] const Violations& GetViolations() const { return violations_; }
+
   [[nodiscard]] bool HasRecovered(HostId host, Time start_time, Time end_time = kNever) const;
   [[nodiscard]] bool HasDiskFault() const { return !replaced_disks_.empty(); }
   [[nodiscard]] bool HasDiskFault(HostId host) const { return replaced_disks_.contains(host); }
@@ -84,15 +87,14 @@ class DiskHistory final : private DiskObserver {
   void HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                              bool is_undeclared_rollback) override;
   void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) override;
-  void HandleHandover(HostId holder, const CopyId& id) override {
-    handed_over_copies_[holder].push_back(id);
-  }
+  void HandleHandovers(HostId holder, std::span<const CopyHandover> handovers) override;
   void HandleConfirmation(HostId holder, const CopyId& id) override {
     std::erase(handed_over_copies_[holder], id);
   }
-  [[nodiscard]] bool HasDrained(HostId host) const override {
-    return cluster_.GetHost(host).HasDrained();
-  }
+  void HandleStart(HostId host) override;
+  void HandleRelease(HostId receiver, CoflowKey key) override { releases_.emplace(receiver, key); }
+  // What the disk of `host` would have after a power loss.
+  [[nodiscard]] DiskContents ReadSyncedContents(HostId host);
   Checkpoint& AddCheckpoint();
   using Checkpoints = std::vector<std::reference_wrapper<Checkpoint>>;
   [[nodiscard]] Checkpoints ListCheckpoints(Time start_time, Time end_time);
@@ -115,6 +117,9 @@ class DiskHistory final : private DiskObserver {
   std::map<HostId, std::vector<HostId>> omitted_hosts_;       // See RecordOmission.
   std::map<HostId, std::vector<CopyId>> handed_over_copies_;  // Since the disk was replaced.
   std::multiset<HostId> replaced_disks_;                      // Once for each fault.
+  Time last_replacement_time_ = Time::min();
+  std::set<std::pair<HostId, CoflowKey>> releases_;  // With their receivers.
+  Violations violations_;
 };
 
 }  // namespace coflow

@@ -7,6 +7,7 @@
 #include "store/directory_id.h"
 #include "wire/frame_codec.h"
 #include "wire/join_messages.h"
+#include "wire/key.h"
 
 namespace coflow {
 namespace {
@@ -294,6 +295,7 @@ Result<> SimulatedHost::StartNode() {
   if (std::exchange(is_powered_off_, false)) StartClient();
   ConnectClient();
   Wake();
+  if (disk_observer_ != nullptr) disk_observer_->HandleStart(id_);
   return {};
 }
 
@@ -445,9 +447,7 @@ void SimulatedHost::RunDaemon() {
                                     datagram->GetPlaintext());
     node_->NoteSocketDelay(now, queue_.GetTime() - datagram->arrival_time);
     if (addresses_) addresses_->SetSource(datagram->source);
-    const HostId source_id = addresses_ ? datagram->source_id : datagram->source;
-    node_->HandleDatagram(now, {source_id, datagram->boot_id, datagram->sequence},
-                          datagram->GetPlaintext());
+    DeliverDatagram(now, *datagram);
     fabric_.Free(datagram);
   }
   socket_buffer_.erase(socket_buffer_.begin(), batch_end);
@@ -503,7 +503,7 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->may_be_segmented = header.may_be_segmented;
   datagram->size = static_cast<uint32_t>(size);
   if (options_.drops_gather_proposals) RemoveGatherProposals(*datagram);
-  if (disk_observer_ != nullptr) ReportHandovers(*datagram);
+  if (disk_observer_ != nullptr) ReportConfirmations(*datagram);
   if (options_.on_stamp) {
     stamp_decoder_.DecodeSent(queue_.GetTime(), header.peer, header.queue,
                               datagram->GetPlaintext());
@@ -515,21 +515,39 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   }
 }
 
-void SimulatedHost::ReportHandovers(const SimulatedDatagram& datagram) {
+void SimulatedHost::ReportConfirmations(const SimulatedDatagram& datagram) {
   DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
-    if constexpr (std::is_same_v<Message, CopyHandoverFrame>) {
-      if (!frame.is_ack || !frame.has_evidence ||
-          !(frame.is_surplus_query || disk_observer_->HasDrained(datagram.destination_id))) {
-        return;
-      }
-      disk_observer_->HandleHandover(
-          datagram.destination, {frame.key, id_, frame.attempt.flow_id, frame.attempt.checksum});
-    } else if constexpr (std::is_same_v<Message, CopyResultFrame>) {
+    if constexpr (std::is_same_v<Message, CopyResultFrame>) {
       if (frame.result != CopyResult::kStored || !frame.receiver) return;
       disk_observer_->HandleConfirmation(
           id_, {frame.key, *frame.receiver, frame.attempt.flow_id, frame.attempt.checksum});
     }
   });
+}
+
+std::vector<CopyHandover> SimulatedHost::ListHandovers(const SimulatedDatagram& datagram) {
+  std::vector<CopyHandover> handovers;
+  DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
+    if constexpr (std::is_same_v<Message, CopyHandoverFrame>) {
+      const CopyId id{frame.key, datagram.source, frame.attempt.flow_id, frame.attempt.checksum};
+      if (frame.is_ack && frame.has_evidence && (frame.is_surplus_query || has_drained_) &&
+          node_->HasCopy(id)) {
+        handovers.push_back({id, frame.is_surplus_query, ConvertToSimulatedTime(frame.time)});
+      }
+    }
+  });
+  return handovers;
+}
+
+void SimulatedHost::DeliverDatagram(Time now, const SimulatedDatagram& datagram) {
+  std::vector<CopyHandover> handovers;
+  if (disk_observer_ != nullptr) handovers = ListHandovers(datagram);
+  const HostId source_id = addresses_ ? datagram.source_id : datagram.source;
+  node_->HandleDatagram(now, {source_id, datagram.boot_id, datagram.sequence},
+                        datagram.GetPlaintext());
+  std::erase_if(handovers,
+                [&](const CopyHandover& handover) { return node_->HasCopy(handover.id); });
+  if (!handovers.empty()) disk_observer_->HandleHandovers(id_, handovers);
 }
 
 void SimulatedHost::SendReply(RequestHandle handle, NodeReply reply) {
@@ -547,6 +565,9 @@ void SimulatedHost::LogWarning(std::string_view message) {
 }
 
 void SimulatedHost::SendRequest(uint64_t request_id, const ClientRequest& request) {
+  const auto* release = std::get_if<ReleaseRequest>(&request);
+  if (release != nullptr && disk_observer_ != nullptr)
+    disk_observer_->HandleRelease(id_, ComputeKey(release->spec));
   pending_requests_.push_back(
       {{client_id_, request_id}, select_uid_ ? select_uid_(request) : uid_, request});
   ScheduleIteration();

@@ -28,17 +28,27 @@ struct ReplyLog {
   }
 };
 
+// A copy whose receiver has let its holder erase it, because that drains or the copy is surplus.
+struct CopyHandover {
+  CopyId id;
+  bool is_surplus = false;
+  Time query_time;  // In simulated time.
+};
+
 // Is told after a fault has changed a disk, which was `old_disk` before.
 class DiskObserver {
  public:
   virtual void HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                                      bool is_undeclared_rollback) = 0;
   virtual void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) = 0;
-  // The receiver has let `holder` erase its copy, because it drains or the copy is surplus.
-  virtual void HandleHandover(HostId holder, const CopyId& id) = 0;
-  // `holder` has confirmed the copy, which undoes HandleHandover.
+  // `holder` has just erased these copies.
+  virtual void HandleHandovers(HostId holder, std::span<const CopyHandover> handovers) = 0;
+  // `holder` has confirmed the copy, which undoes its handover.
   virtual void HandleConfirmation(HostId holder, const CopyId& id) = 0;
-  [[nodiscard]] virtual bool HasDrained(HostId host) const = 0;
+  // The daemon has replayed its log, which can restore a copy that it had handed over.
+  virtual void HandleStart(HostId host) = 0;
+  // A job on `receiver` has requested the release of some or all flows.
+  virtual void HandleRelease(HostId receiver, CoflowKey key) = 0;
 
  protected:
   ~DiskObserver() = default;
@@ -98,7 +108,6 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void Wake();
 
   [[nodiscard]] bool IsRunning() const { return node_ != nullptr; }
-  [[nodiscard]] bool HasDrained() const { return has_drained_; }  // Now or earlier, even in part.
   [[nodiscard]] const Membership& GetMembership() const { return *membership_; }
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   [[nodiscard]] bool IsClientRunning() const { return session_ != nullptr; }
@@ -176,7 +185,10 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   static Time ComputeFirstClockTime(uint64_t seed, HostId host);
   void ResetClock();
   void ConnectClient();
-  void ReportHandovers(const SimulatedDatagram& datagram);
+  void ReportConfirmations(const SimulatedDatagram& datagram);
+  // Those that `datagram` acknowledges, of copies that the node has.
+  std::vector<CopyHandover> ListHandovers(const SimulatedDatagram& datagram);
+  void DeliverDatagram(Time now, const SimulatedDatagram& datagram);
   void SkipStolenPeriod();
   void DelayWakeUp();
   // Returns whether the datagram cost any time.
@@ -207,7 +219,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   size_t remaining_stall_count_ = 0;
   std::vector<std::shared_ptr<PayloadRead>> stalled_reads_;
 
-  bool has_drained_ = false;
+  bool has_drained_ = false;  // Now or earlier, even in part.
   bool is_paused_ = false;
   bool is_powered_off_ = true;
   bool has_new_replies_ = false;

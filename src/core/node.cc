@@ -366,6 +366,8 @@ std::vector<HostId> Node::ListReceiversInOrphanReview() const {
                        : std::vector<HostId>();
 }
 
+bool Node::HasCopy(const CopyId& id) { return impl_->stored && impl_->stored->HasCopy(id); }
+
 Result<PayloadRef> Node::GetOrphanPayload(const CopyId& id) {
   if (impl_->stored) return impl_->stored->GetOrphans().GetPayload(id);
   return MakeError(ErrorCode::kInvalidArgument, "a node without a data_directory has no orphans");

@@ -110,6 +110,8 @@ class Node {
   [[nodiscard]] std::vector<OrphanReport> ListOrphans(Time now, const std::optional<CopyId>& after);
   // The receivers, this host included, for which ListOrphans is not yet complete.
   [[nodiscard]] std::vector<HostId> ListReceiversInOrphanReview() const;
+  // Whether this host holds the second copy `id`. For the simulator's checks.
+  [[nodiscard]] bool HasCopy(const CopyId& id);
   // The bytes are on the disk. They are intact only if their checksum is `id.checksum`.
   [[nodiscard]] Result<PayloadRef> GetOrphanPayload(const CopyId& id);
   // Starts to erase the orphans of one coflow and receiver. Returns false if there are none.

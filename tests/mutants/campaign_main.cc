@@ -14,7 +14,7 @@ int main(int argc, char** argv) {
   }
   for (const FaultMix fault_mix :
        {FaultMix::kStandard, FaultMix::kPowerLoss, FaultMix::kMembership, FaultMix::kManyDisks,
-        FaultMix::kDurability, FaultMix::kShards}) {
+        FaultMix::kDurability, FaultMix::kOperations, FaultMix::kShards}) {
     const SeedReport report = RunSeed(seed, fault_mix);
     for (const std::string& example : report.violations.examples) std::cout << example << std::endl;
   }

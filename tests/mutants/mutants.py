@@ -513,4 +513,16 @@ MUTANTS = [
             )
         ],
     ),
+    Mutant(
+        "free-surplus-copies-without-the-holder",
+        "P1/erased-surplus",
+        [
+            insert_before(
+                "core/retention/repairer_handover.cc",
+                "if (listed->state != FlowState::kStored || HasPendingWork(id)) return;",
+                "if (listed->state == FlowState::kStored) { CopyHandoverFrame ack = frame; "
+                "ack.is_ack = ack.has_evidence = true; return transmitter_.Post(source, ack); }",
+            )
+        ],
+    ),
 ]

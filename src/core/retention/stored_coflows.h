@@ -106,6 +106,7 @@ class StoredCoflows {
   void PrepareShutdown();
   void AddGauges(NodeMetrics& metrics) const;
   [[nodiscard]] OrphanManager& GetOrphans() { return orphans_; }
+  [[nodiscard]] bool HasCopy(const CopyId& id) { return copies_.FindIntegrity(id).has_value(); }
   [[nodiscard]] std::optional<Error> GetFencingError() const { return facts_.GetFencingError(); }
 
  private:
