@@ -602,6 +602,23 @@ TEST_F(OrphanTest, StartAppliesARemovalToEveryCopy) {
   EXPECT_EQ(ListOrphans(sender).size(), 600U);
 }
 
+// K1932.
+TEST_F(OrphanTest, ReviewOfARemovedReceiverLastsUntilItsSendsHaveEnded) {
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.destination != sender || !HasFrame<ReceiptFrame>(datagram);
+  });
+  Coflow coflow = Create(1, {.timeout = 900ms, .flows = {{0, 0, sender}}});
+  Open(coflow);
+  const auto send = Send(coflow, coflow.flows[0], kFlowBytes);
+  cluster->RunFor(100ms);
+  GetHost(0).Kill();
+  RemoveHosts({0});
+  cluster->RunFor(10ms);
+  ASSERT_FALSE(send->is_finished);
+  ASSERT_TRUE(cluster->RunUntil([&] { return ListReceiversInReview(sender).empty(); }, 30s));
+  EXPECT_EQ(ListOrphans(sender).size(), 1U);
+}
+
 // K1751.
 TEST_F(OrphanTest, EndOfARemovalRevertsEveryOrphanAtOnce) {
   std::vector<Coflow> coflows;

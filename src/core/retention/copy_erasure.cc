@@ -241,6 +241,7 @@ bool CopyStore::MarkOrphaned(CoflowKey key, HostId receiver, OrphanCause cause) 
   if (set == nullptr) return false;
   if (cause == OrphanCause::kUnknownToReceiver) set->generation = 0;
   FinishCheck(key, receiver);
+  deferred_removals_.erase({receiver, key});
   orphans_.AddEntry({key, receiver}, cause);
   orphans_.SetSize({key, receiver}, set->copies.size(), set->total_size);
   return true;

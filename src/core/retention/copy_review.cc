@@ -40,7 +40,12 @@ void CopyStore::ReviewSlice() {
     }
     const CoflowKey key = entry->second;
     review_cursors_[receiver] = key + 1;
-    if (!is_sending_(key) || IsOrphaned(key, receiver)) ApplyRemoval(key, receiver);
+    deferred_removals_.erase({receiver, key});
+    if (!is_sending_(key) || IsOrphaned(key, receiver)) {
+      ApplyRemoval(key, receiver);
+    } else if (services_.options.membership->IsRemoved(receiver)) {
+      deferred_removals_.emplace(receiver, key);
+    }
     QueueCheck(key, receiver);
   }
 }
@@ -80,7 +85,9 @@ std::vector<HostId> CopyStore::ListReceiversInReview() const {
     const bool awaits_contact = receiver != services_.options.host &&
                                 services_.options.membership->Contains(receiver) &&
                                 idle_sets_.contains(receiver) && peers_.GetBootId(receiver) == 0;
+    const auto deferred = deferred_removals_.lower_bound({receiver, 0});
     if (review_cursors_.contains(receiver) ||
+        (deferred != deferred_removals_.end() && deferred->first == receiver) ||
         (expects_verdicts && (awaits_contact || HasUncheckedSets(receiver)))) {
       receivers.push_back(receiver);
     }

@@ -347,6 +347,7 @@ void CopyStore::EraseCopy(const CopyId& id) {
   }
   if (!set->copies.empty()) return;
   keys_by_receiver_.erase({receiver, key});
+  deferred_removals_.erase({receiver, key});
   sets_[key].erase(receiver);
   if (sets_[key].empty()) sets_.erase(key);
   if (const auto idle = idle_sets_.find(receiver); idle != idle_sets_.end()) {

@@ -292,6 +292,8 @@ class CopyStore {
   Timer heartbeat_timer_;
   std::optional<std::set<HostId>> applied_removed_hosts_;  // Of the last HandleMembership.
   std::map<HostId, CoflowKey> review_cursors_;
+  // Sets of removed receivers that become orphans when their Sends end.
+  absl::btree_set<std::pair<HostId, CoflowKey>> deferred_removals_;
   Timer review_timer_{services_.timers, [this] { ReviewSlice(); }};
 };
 
