@@ -7,7 +7,7 @@ The [documentation](../README.md#documentation) describes the current product.
 ## Bugs
 
 Each file in [bugs/](bugs) records one bug: who found it, how it showed, its cause, its fix and cost, and its tests. Its `Status` line says
-whether it is fixed. The manual lists the [open ones](../docs/known-issues.md).
+whether it is fixed. The README lists the [open ones](../README.md#known-issues).
 
 - [A campaign of long, overlapping faults](durability-campaign.md)
 - [Why a reused id can report lost flows](expired-copies.md)

@@ -1,6 +1,6 @@
 # Open problems
 
-Missed targets and limits of the design; the manual lists the [open bugs](../docs/known-issues.md). An entry is deleted when it is solved.
+Missed targets and limits of the design; the README lists the [open bugs](../README.md#known-issues). An entry is deleted when it is solved.
 Unless an entry names a later build, its figures were measured on 0.5.0 or earlier.
 
 ## Copies and reads

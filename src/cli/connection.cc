@@ -74,8 +74,8 @@ Result<CoflowSpec> Connection::ResolveCoflow(std::string_view text) const {
   if (reports->empty()) {
     return MakeError(
         ErrorCode::kNotFound,
-        "host {} knows no coflow with id {} that this user owns; pass the spec, or run "
-        "the command on the coflow's lead",
+        "host {0} knows no stored coflow with id {1} that this user owns; pass the spec, or run "
+        "the command on the coflow's lead. For a gather, run `coflow explain {1}` on its lead",
         hosts.GetName(client->GetHostId()), *id);
   }
   if (reports->size() > 1) {

@@ -227,5 +227,10 @@ TEST_F(CliTransferTest, NamesTheBadArgument) {
   }
 }
 
+// K1876
+TEST_F(CliTransferTest, StatusOfAnUnknownIdNamesTheCommandForGathers) {
+  EXPECT_THAT(RunOn(0, {"status", "77"}), FailsWith(ExitCode::kNotFound, "`coflow explain 77`"));
+}
+
 }  // namespace
 }  // namespace coflow

@@ -1,4 +1,4 @@
-"""The README agrees with docs/known-issues.md, and every reference to a page resolves."""
+"""The README lists every open bug, and every reference to a page resolves."""
 
 import functools
 import re
@@ -6,8 +6,6 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORIES = ["docs", "examples", "include", "journal", "lab", "python", "src", "tests"]
-# The README lists each bug of these kinds, and only counts the others.
-SEVERE_KINDS = {"Lost data", "Wrong answers"}
 
 
 def list_files(*suffixes: str) -> list[Path]:
@@ -31,30 +29,20 @@ def is_resolvable(path: Path, anchor: str) -> bool:
     return path.exists() and (not anchor or anchor in list_anchors(path))
 
 
-def read_bug_ids_by_kind() -> dict[str, list[str]]:
-    sections = (ROOT_DIRECTORY / "docs" / "known-issues.md").read_text().split("\n## ")[1:]
-    return {
-        section.partition("\n")[0]: re.findall(r"^\| \[(K\d+)\]", section, flags=re.MULTILINE)
-        for section in sections
-    }
-
-
 def read_readme_section(heading: str) -> str:
     readme = (ROOT_DIRECTORY / "README.md").read_text()
     return readme.split(f"\n## {heading}\n")[1].partition("\n## ")[0]
 
 
-def test_readme_counts_open_bugs_by_kind() -> None:
-    rows = re.findall(r"\| \[(.*)\]\(.*\) \| (\d+) \|", read_readme_section("Known issues"))
-    expected = {kind: len(bug_ids) for kind, bug_ids in read_bug_ids_by_kind().items()}
-    assert expected
-    assert {kind: int(count) for kind, count in rows} == expected
-
-
-def test_readme_lists_bugs_that_lose_data_or_answer_wrongly() -> None:
-    bug_ids_by_kind = read_bug_ids_by_kind()
-    expected = {bug_id for kind in SEVERE_KINDS for bug_id in bug_ids_by_kind.get(kind, [])}
-    assert set(re.findall(r"\[(K\d+)\]", read_readme_section("Known issues"))) == expected
+def test_readme_lists_every_open_bug() -> None:
+    open_records = {
+        path.name
+        for path in (ROOT_DIRECTORY / "journal" / "bugs").iterdir()
+        if not re.search(r"^Status: fixed", path.read_text(), flags=re.MULTILINE)
+    }
+    listed_records = re.findall(r"journal/bugs/([\w.-]+)", read_readme_section("Known issues"))
+    assert open_records
+    assert not open_records - set(listed_records)
 
 
 def test_markdown_links_resolve() -> None:

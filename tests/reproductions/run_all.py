@@ -78,11 +78,11 @@ def main() -> int:
     parser.add_argument(
         "--known-issues",
         action="store_true",
-        help="run the scripts of docs/known-issues.md, and expect them to fail",
+        help="run the scripts of the README's known issues, and expect them to fail",
     )
     options = parser.parse_args()
     if options.known_issues:
-        page = (ROOT_DIRECTORY.parents[1] / "docs" / "known-issues.md").read_text()
+        page = (ROOT_DIRECTORY.parents[1] / "README.md").read_text()
         options.patterns = re.findall(r"tests/reproductions/(\w+/\w+)\.py", page)
     names = list_scripts(options.patterns)
     options.log_directory = options.log_directory or Path(tempfile.mkdtemp(prefix="reproductions-"))
