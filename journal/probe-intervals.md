@@ -11,8 +11,8 @@ because its ports count bytes. It now has a FIFO that counts packets and that se
 | Rule | Where |
 |---|---|
 | Only a short coflow, a commit and a demotion are urgent. A bulk Offer, Report or admission is not, and a bulk transfer only for 100 ms after its last bytes | `GetUrgency` |
-| The interval of other Pings doubles with the silence, up to the largest of 1 s, 8 ms for each host of the fleet, and 100 ms for each peer that this host awaits (at most 10 s). A datagram from the peer brings the next Ping forward | `RetryLimiter` |
-| Two Pongs in a row that are 20 ms later than the peer's fastest show a standing queue. The interval is then 16 times that delay, and doubles until a Pong is timely. Only a demotion ignores it | `QueueMeter` |
+| The interval of other Pings is an eighth of the silence in a small fleet and twice it in a large one, up to the largest of 1 s, 8 ms for each host of the fleet, and 100 ms for each peer that this host awaits (at most 10 s). A datagram from the peer brings the next Ping forward, and the return of one silent peer those of all | `RetryLimiter` |
+| Two Pongs in a row that are 20 ms later than the path's round trip show a standing queue. The interval is then 16 times that delay, or twice for an urgent retry, and doubles until a Pong is timely. Only a demotion ignores it | `QueueMeter` |
 | Handshakes, heartbeats and the witness search repeat no faster than that fleet interval. A verified incarnation is queried at once | `Peers::GetFleetInterval` |
 | A queue starts no port test, and all of a host's tests share one budget, which a change of port refills | `SourcePortSelector` |
 | Behind a queue, ballot checks share their requests, and a witness link's requests are repeated only once they can have left it | `BallotCheck`, `WitnessLink` |
@@ -39,11 +39,12 @@ pause, each asker still sends about 20 datagrams. A demotion keeps its interval,
 - One late Pong as the evidence of a queue. After a pause of 3 s it delayed the witness search by 6 s. One sample now counts as at most 100 ms.
 - Backing off only the Pings. A network that all hosts share stayed full, because each heartbeat for a missed coflow's copies caused a ballot check, and each commit repeated 13 requests.
 - Resetting the backoff and the port search at every Pong. Under 95% loss the few Pongs restarted both.
+- Doubling in every fleet, the fastest Pong ever as the path's round trip, and one backoff for urgent retries too. An independent, model-run test found coflows that missed because of each (K1970 to K1972).
 - A limit of 16 s for the interval, without regard to `Send`. Some `Send`s of a complete coflow ended as `outcome_unknown`. Their timeout now includes the backoff, and a sweep no longer restarts a poll that is waiting.
 
 ## Costs
 
-- After a silent outage, bulk work resumes up to as late as the outage was long, and at most 1 s later with 125 hosts or 16 s with 2,000, unless the peer sends something first. It was 40 ms.
+- After a silent outage, a coflow with a timeout above 1 s resumes at the next Ping, unless a silent peer is heard first. That takes 40 ms to an eighth of the outage with 8 hosts, and up to twice the outage or 16 s with 2,000. It was 40 ms.
 - Above 125 hosts, heartbeats are up to 5 s apart even if a host shares data with few others, so a repair can start up to 4 s later.
 - A host that has waited in a queue tests no source ports for some seconds.
 

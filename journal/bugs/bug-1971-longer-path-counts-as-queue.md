@@ -1,6 +1,6 @@
 # K1971: A path that has become longer counts as a standing queue for good
 
-Status: open
+Status: fixed
 Severity: missed deadlines
 
 **Found by** the independent, model-run test of the fixes for control traffic.
@@ -12,4 +12,6 @@ Gathers with replies of 50 KB miss too: 18%, against none on 0.7.0. A path of 12
 
 **Workaround** Restart the daemons.
 
-**Tests** `tests/reproductions/fleet/longer_path_delays_retransmissions.py`.
+**Fix** The path's round trip rises towards a lasting delay, up to 100 ms or twice `initial_rtt`. A shorter standing queue thus causes a backoff for only some round trips.
+
+**Tests** `QueueMeterTest.ALongerPathIsNoStandingQueue`, and `tests/reproductions/fleet/longer_path_delays_retransmissions.py`.

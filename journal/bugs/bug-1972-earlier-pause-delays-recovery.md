@@ -1,6 +1,6 @@
 # K1972: A pause that has ended delays the recovery from the next short outage by 1.6 s
 
-Status: open
+Status: fixed
 Severity: missed deadlines
 
 **Found by** the independent, model-run test of the fixes for control traffic.
@@ -9,4 +9,6 @@ Severity: missed deadlines
 
 **Cause** One late Pong counts as a queue of 100 ms for 6.4 s, unless another Pong follows; timely Receipts do not clear it. After two unanswered Pings, `GetNextPingTime` then waits 16 times that delay, also for an urgent retry, and `HandleReturn` does not shorten the wait.
 
-**Tests** `tests/reproductions/fleet/earlier_pause_delays_recovery.py`.
+**Fix** An urgent retry ignores a single late Pong, and waits an eighth of the interval of a standing queue.
+
+**Tests** `ControlTrafficTest.AnEarlierPauseDoesNotDelayAShortCoflowsRecovery`, and `tests/reproductions/fleet/earlier_pause_delays_recovery.py`.

@@ -25,13 +25,15 @@ TEST_F(RetentionTest, MovedFlowsCompleteWithoutResendingTheOthers) {
   Coflow coflow = Launch(0, {.timeout = 60s, .flows = {{0, 4, 1}, {1, 5, 1}}}, kSize);
   cluster->RunFor(5s);
   EXPECT_EQ(coflow.watch->GetLast<StatusUpdate>()->unreachable_host, 5);
+  // Host 4 can have been drawn as the partner that mirrors the flow for host 5.
+  const uint64_t mirrored_count = GetHost(4).GetMetrics().held_copies;
   EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 5, 7})), std::nullopt);
   Restart(0);
   EXPECT_EQ(GetError(Send(coflow, {1, 7, 1}, kSize)), std::nullopt);
   EXPECT_EQ(GetStatuses(coflow.watch).back(), Status::kComplete);
   EXPECT_THAT(ReadVerified(coflow, 4, kSize), ElementsAre(0));
   EXPECT_THAT(ReadVerified(coflow, 7, kSize), ElementsAre(1));
-  EXPECT_EQ(GetHost(4).GetMetrics().flows_verified, 1);
+  EXPECT_EQ(GetHost(4).GetMetrics().flows_verified, 1 + mirrored_count);
 }
 
 TEST_F(RetentionTest, OnlyARunningBulkCoflowCanMoveFlows) {

@@ -6,6 +6,7 @@
 
 #include <numeric>
 
+#include "core/peer/queue_meter.h"
 #include "core/scenario.h"
 
 namespace coflow {
@@ -208,6 +209,59 @@ TEST_F(ControlTrafficTest, DemotedShuffleSparesAPausedSender) {
   cluster->RunFor(5s);
   const double packet_rate = MeasurePacketRate(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(packet_rate, kMaxPacketRate), "packet_rate");
+}
+
+// K1970
+TEST_F(ControlTrafficTest, SenderWithManyReceiversResumesSoonAfterItsOutage) {
+  StartFleet(60);
+  cluster->RunFor(1s);
+  CoflowOptions options{.timeout = 60s};
+  for (const HostId host : ListHosts()) {
+    if (host != kSlowHost) options.flows.push_back({host, host, kSlowHost});
+  }
+  for (const Duration outage : {1500ms, 2200ms, 3100ms}) {
+    cluster->GetFabric().Partition({kSlowHost});
+    const Coflow coflow = Launch(0, options, 100);
+    cluster->RunFor(outage);
+    cluster->GetFabric().HealPartitions();
+    const Time heal_time = cluster->GetTime();
+    ExpectOnTime(coflow);
+    EXPECT_LT(coflow.watch->times.back() - heal_time, outage / 3);
+  }
+}
+
+// K1971
+TEST(QueueMeterTest, ALongerPathIsNoStandingQueue) {
+  QueueMeter meter;
+  Time now;
+  const auto add_sample = [&](Duration rtt) {
+    now += 50ms + rtt;
+    meter.AddSample(now, now - rtt, /*max_path_rtt=*/100ms);
+  };
+  add_sample(100us);
+  for (int count = 0; count < 5; ++count) add_sample(30ms);
+  EXPECT_EQ(meter.GetDelay(now), 0s);
+  for (int count = 0; count < 20; ++count) add_sample(200ms);
+  EXPECT_GT(meter.GetPingInterval(now), 1s);
+}
+
+// K1972
+TEST_F(ControlTrafficTest, AnEarlierPauseDoesNotDelayAShortCoflowsRecovery) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Start({.host_count = 6, .seed = seed});
+    const Coflow first = Launch(1, {.timeout = 60s, .flows = {{0, 0, 1}}}, 100);
+    GetHost(0).Pause();
+    cluster->RunFor(400ms);
+    GetHost(0).Resume();
+    ExpectOnTime(first);
+    cluster->GetFabric().Partition({0});
+    const Coflow second = Launch(0, {.timeout = 500ms, .flows = {{0, 0, 1}}}, 100);
+    cluster->RunFor(150ms);
+    cluster->GetFabric().HealPartitions();
+    const Time heal_time = cluster->GetTime();
+    ExpectOnTime(second);
+    EXPECT_LT(second.watch->times.back() - heal_time, 200ms);
+  }
 }
 
 }  // namespace

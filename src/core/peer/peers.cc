@@ -19,6 +19,7 @@ constexpr Duration kDiskNoticeInterval = 1s;
 constexpr int kShutdownFrameCount = 3;
 // A datagram after this long a gap can be the first since an outage.
 constexpr Duration kMinOutageTime = 80ms;
+constexpr Duration kMaxPathRtt = 100ms;  // Unless `initial_rtt` is longer.
 
 size_t CountListedHosts(const Membership& membership) {
   return std::ranges::count_if(membership.link_mbps, [](double mbps) { return mbps > 0; });
@@ -367,7 +368,8 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (is_fresh) {
     entry.last_pong_time = services_.now;
     entry.last_pong_delay = services_.now - services_.socket_delay - frame.ping_time;
-    entry.queue.AddSample(services_.now, frame.ping_time);
+    entry.queue.AddSample(services_.now, frame.ping_time,
+                          std::max(kMaxPathRtt, 2 * services_.options.initial_rtt));
     RecordQueueDelay(entry.queue.GetDelay(services_.now));
     port_selector_.NotePong(origin.peer);
     // A Ping from another source port says nothing about this host's address.

@@ -9,9 +9,11 @@ constexpr Duration kMaxUnconfirmedDelay = 100ms;
 
 }  // namespace
 
-void QueueMeter::AddSample(Time now, Time ping_time) {
-  min_rtt_ = std::min(min_rtt_, now - ping_time);
-  const Duration delay = now - ping_time - min_rtt_;
+void QueueMeter::AddSample(Time now, Time ping_time, Duration max_path_rtt) {
+  const Duration rtt = now - ping_time;
+  const Duration target_rtt = std::min(rtt, max_path_rtt);
+  path_rtt_ = target_rtt <= path_rtt_ ? target_rtt : path_rtt_ + (target_rtt - path_rtt_) / 8;
+  const Duration delay = rtt - path_rtt_;
   if (delay < kMinDelay || GetDelay(now) == 0s) {
     ping_interval_ = {};
   } else if (ping_time < sample_time_) {

@@ -7,14 +7,15 @@ namespace coflow {
 
 class QueueMeter {
  public:
-  // A Pong that is this much later than the peer's fastest has waited in a queue.
+  // A Pong that is this much later than the path's round trip has waited in a queue.
   static constexpr Duration kMinDelay = 20ms;
 
   // A request that may be waiting in a queue is repeated after this many times the queue's delay.
   static constexpr int kDelaysPerInterval = 16;
 
-  // The Ping of `ping_time` was answered at `now`.
-  void AddSample(Time now, Time ping_time);
+  // The Ping of `ping_time` was answered at `now`. A lasting round trip of up to `max_path_rtt` is
+  // taken for a longer path.
+  void AddSample(Time now, Time ping_time, Duration max_path_rtt);
   // How long the last Pong has waited in a queue; 0 if it has not, or is outdated.
   [[nodiscard]] Duration GetDelay(Time now) const;
   // The least time between two Pings. It is zero unless the queue has lasted for two round trips,
@@ -25,10 +26,8 @@ class QueueMeter {
   }
 
  private:
-  static constexpr Duration kMaxPathRtt = 100ms;
-
-  Duration min_rtt_ = kMaxPathRtt;
-  Duration delay_{};  // Of the last Pong, above `min_rtt_`.
+  Duration path_rtt_ = Duration::max();
+  Duration delay_{};  // Of the last Pong, above `path_rtt_`.
   Duration ping_interval_{};
   Time sample_time_;
 };

@@ -19,6 +19,7 @@ constexpr Duration kMaxSharedPingInterval = 10s;
 constexpr Duration kBackgroundInterval = 40ms;
 constexpr size_t kMinBackgroundBatchSize = 2;
 constexpr size_t kBackgroundBacklogDivisor = 8;
+constexpr int kUrgentQueueIntervalDivisor = 8;
 constexpr Duration kLagHalfLife = 500ms;
 constexpr size_t kRecentPeerCount = 5;
 
@@ -109,14 +110,18 @@ Duration RetryLimiter::GetMaxPingInterval() const {
 
 Time RetryLimiter::GetNextPingTime(HostId peer, const Window& window, Urgency urgency) const {
   if (urgency.has_demotion) return window.urgent_ping_time;
-  // One late Pong can be due to a pause that has ended, unless the next is overdue too. A
-  // slow peer gets retransmissions besides the Pings, so its limit is twice that of a silent one.
-  const Duration queue_interval =
-      std::max(peers_.GetQueuePingInterval(peer),
-               window.ping_count > 1 ? peers_.GetMinRepeatInterval(peer) : 0s);
-  return std::max(
-      services_.now < urgency.end ? window.urgent_ping_time : window.background_ping_time,
-      window.ping_time + Scale(std::min(queue_interval, 2 * GetMaxPingInterval()), window.jitter));
+  // A slow peer gets retransmissions besides the Pings, so its limit is twice that of a silent one.
+  const auto get_time = [&](Duration interval) {
+    return window.ping_time + Scale(std::min(interval, 2 * GetMaxPingInterval()), window.jitter);
+  };
+  const Duration queue_interval = peers_.GetQueuePingInterval(peer);
+  // An urgency ends soon, so it needs less of the backoff.
+  if (services_.now < urgency.end)
+    return std::max(window.urgent_ping_time,
+                    get_time(queue_interval / kUrgentQueueIntervalDivisor));
+  // One late Pong can be due to a pause that has ended, unless the next is overdue too.
+  return std::max({window.background_ping_time, get_time(queue_interval),
+                   get_time(window.ping_count > 1 ? peers_.GetMinRepeatInterval(peer) : 0s)});
 }
 
 void RetryLimiter::Serve(HostId peer, Window& window) {
@@ -171,10 +176,13 @@ void RetryLimiter::SendPing(HostId peer, Window& window) {
   window.urgent_ping_time =
       services_.now + DrawBackoff(peer, /*is_urgent=*/true, window.ping_count);
   window.jitter = std::chrono::duration<float>(services_.AddJitter(1s)).count();
-  // The interval about doubles from one Ping to the next. A late Pong does not reset it.
-  window.interval =
-      std::max(std::min(2 * (services_.now - window.backoff_start_time), GetMaxPingInterval()),
-               ComputeBackoff(peer, /*is_urgent=*/false, 1));
+  // The interval is a multiple of the time since the last timely Pong. It grows the faster, the
+  // more hosts may be asking.
+  const double growth =
+      std::clamp(std::chrono::duration<double>(peers_.GetFleetInterval()) / 750ms, 0.125, 2.0);
+  window.interval = std::max(
+      std::min(Scale(services_.now - window.backoff_start_time, growth), GetMaxPingInterval()),
+      ComputeBackoff(peer, /*is_urgent=*/false, 1));
   window.background_ping_time = services_.now + Scale(window.interval, window.jitter);
   transmitter_.PostProbe(peer, peers_.MakePing(peer));
 }
@@ -186,8 +194,11 @@ void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
   const Duration rtt = services_.now - ping_time;
   RecordLag(peer, window, rtt);
   window.is_late = rtt > transmitter_.GetRtt().GetRetransmissionTimeout();
-  window.is_silent = false;
-  if (peers_.GetQueueDelay(peer) == 0s) window.backoff_start_time = kNever;
+  const bool was_silent = std::exchange(window.is_silent, false);
+  if (peers_.GetQueueDelay(peer) == 0s) {
+    window.backoff_start_time = kNever;
+    if (was_silent) AdvanceAllPings();
+  }
   if (std::exchange(window.ping_count, 0) > 0) {
     if (window.credit == 0) window.round_size = std::min(2 * window.round_size, kMaxRoundSize);
     if (window.is_late) window.round_size = kMinRoundSize;
@@ -207,6 +218,26 @@ void RetryLimiter::HandleReturn(HostId peer) {
   window.background_ping_time = std::min(
       window.background_ping_time, window.ping_time + ComputeBackoff(peer, /*is_urgent=*/false, 1));
   if (!window.waiting.empty()) window.timer.Set(services_.now);
+}
+
+// A silent peer has answered, so the outage may have been this host's own, or that of many peers.
+void RetryLimiter::AdvanceAllPings() {
+  constexpr Duration kPingSpacing = 200us;
+  if (services_.now < next_advance_time_) return;
+  next_advance_time_ = services_.now + std::max(kMaxBackgroundBackoff, peers_.GetFleetInterval());
+  // The order of a hash table would differ from run to run.
+  std::vector<HostId> silent_peers;
+  for (const auto& [peer, window] : windows_) {
+    if (window->IsUnreachable()) silent_peers.push_back(peer);
+  }
+  std::ranges::sort(silent_peers);
+  Time time = services_.now;
+  for (const HostId peer : silent_peers) {
+    Window& window = *windows_.at(peer);
+    time += kPingSpacing;
+    window.background_ping_time = std::min(window.background_ping_time, time);
+    window.timer.SetIfEarlier(time);
+  }
 }
 
 void RetryLimiter::RecordLag(HostId peer, Window& window, Duration sample) {

@@ -83,6 +83,7 @@ class RetryLimiter {
   [[nodiscard]] Duration GetMaxPingInterval() const;
   [[nodiscard]] Time GetNextPingTime(HostId peer, const Window& window, Urgency urgency) const;
   void SendPing(HostId peer, Window& window);
+  void AdvanceAllPings();
   void RecordLag(HostId peer, Window& window, Duration sample);
   // How much longer than usual to wait for an answer.
   [[nodiscard]] Duration GetLagAllowance(HostId peer, bool is_urgent) const;
@@ -101,6 +102,7 @@ class RetryLimiter {
   // host, and holds for all peers; one slow peer does not change it.
   std::vector<std::pair<HostId, const Lag*>> recent_lags_;
   Time local_attempt_time_ = Time::min();
+  Time next_advance_time_ = Time::min();  // For AdvanceAllPings.
   Lag common_lag_;
 };
 

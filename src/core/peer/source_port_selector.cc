@@ -44,7 +44,7 @@ Duration SourcePortSelector::GetSearchDelay(HostId peer) const {
 }
 
 // Every host searches for a dead one, and each round has two probes.
-Duration SourcePortSelector::GetMinSearchInterval() const { return 4 * peers_.GetFleetInterval(); }
+Duration SourcePortSelector::GetMinSearchInterval() const { return 8 * peers_.GetFleetInterval(); }
 
 // A queue explains both silence and losses, and probes would lengthen it.
 bool SourcePortSelector::TryStartRound(HostId peer, bool is_repeated_search) {
