@@ -92,7 +92,7 @@ These come from reading the code, and have no test yet.
 - A newer canary with fewer shards gets no nested gathers until it has the higher weight. Their least canary share is about 0.4%.
   The cause is not known. The run was at a commit just before the joiners were merged, so the seeds may differ now.
 - A later phase is [checked](tree-version.md#later-phases) only if it uses the same client within 15 s.
-- The gRPC bridge does not link a server's gathers to its call, so a middle tier must pass the version itself.
+- The gRPC bridge links a server's gathers to its call only within one bridge process. With two, a middle tier must pass the version itself.
 
 ## Overload
 

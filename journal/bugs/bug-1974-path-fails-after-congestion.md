@@ -1,6 +1,6 @@
 # K1974: A path that fails after congestion is not replaced for 25 s or more
 
-Status: open
+Status: fixed
 Severity: missed deadlines
 
 **Found by** the independent, model-run test of the fixes for control traffic.
@@ -10,4 +10,6 @@ After the longer route of K1971, they still missed after 50 s.
 
 **Cause** `SourcePortSelector::TryStartRound` starts no search while `GetQueueDelay` is positive. Only a timely Pong clears that delay, and the failed path delivers none. It expires after four Ping intervals: up to 128 s.
 
-**Tests** `tests/reproductions/fleet/path_fails_after_congestion.py`.
+**Fix** A peer's queue prevents a port search only for 1 s after its last Pong, or 64 ms for each host of a larger fleet.
+
+**Tests** `ControlTrafficTest.APathThatFailsAfterCongestionIsLeft`, and `tests/reproductions/fleet/path_fails_after_congestion.py`.

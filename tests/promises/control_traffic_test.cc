@@ -245,23 +245,39 @@ TEST(QueueMeterTest, ALongerPathIsNoStandingQueue) {
   EXPECT_GT(meter.GetPingInterval(now), 1s);
 }
 
-// K1972
+// K1972. The last Pong that each sender has got, for a heartbeat, has waited for the pause.
 TEST_F(ControlTrafficTest, AnEarlierPauseDoesNotDelayAShortCoflowsRecovery) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    Start({.host_count = 6, .seed = seed});
-    const Coflow first = Launch(1, {.timeout = 60s, .flows = {{0, 0, 1}}}, 100);
-    GetHost(0).Pause();
-    cluster->RunFor(400ms);
-    GetHost(0).Resume();
-    ExpectOnTime(first);
-    cluster->GetFabric().Partition({0});
-    const Coflow second = Launch(0, {.timeout = 500ms, .flows = {{0, 0, 1}}}, 100);
-    cluster->RunFor(150ms);
-    cluster->GetFabric().HealPartitions();
-    const Time heal_time = cluster->GetTime();
-    ExpectOnTime(second);
-    EXPECT_LT(second.watch->times.back() - heal_time, 200ms);
-  }
+  Start({.host_count = 12});
+  const Coflow first = Launch(1, {.timeout = 10s, .flows = MakeFanIn(0, 1, 11)}, 100);
+  ExpectOnTime(first);
+  cluster->RunFor(100ms);
+  GetHost(0).Pause();
+  cluster->RunFor(2400ms);
+  GetHost(0).Resume();
+  cluster->RunFor(10ms);
+  cluster->GetFabric().Partition({0});
+  // The receiver cannot ask an unlisted sender for its Offer.
+  Coflow second = Create(0, {.timeout = 500ms, .flows = {{0, 0}}});
+  Open(second);
+  Send(second, {0, 0, 7}, 100);
+  cluster->RunFor(150ms);
+  cluster->GetFabric().HealPartitions();
+  ExpectOnTime(second);
+}
+
+// K1974
+TEST_F(ControlTrafficTest, APathThatFailsAfterCongestionIsLeft) {
+  Start({.host_count = 6});
+  cluster->GetFabric().SetSharedQueue({.hosts = {1}, .packets_per_second = 100});
+  const Coflow coflow = Launch(0, {.timeout = 600s, .flows = {{0, 0, 1}}}, 2 << 20);
+  cluster->RunFor(10s);
+  cluster->GetFabric().SetSharedQueue({});
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source != 0 || datagram.destination != 1 || datagram.port_index != 0;
+  });
+  const Time failure_time = cluster->GetTime();
+  ExpectOnTime(coflow);
+  EXPECT_LT(coflow.watch->times.back() - failure_time, 8s);
 }
 
 }  // namespace

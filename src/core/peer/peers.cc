@@ -392,13 +392,12 @@ void Peers::RecordQueueDelay(Duration delay) {
   queued_pong_time_ = services_.now;
 }
 
-Duration Peers::GetQueueDelay(HostId peer) {
+Duration Peers::GetCommonQueueDelay() const {
   constexpr int64_t kMinQueuedPongCount = 4;
   constexpr Duration kCommonDelayLifetime = 4s;
   const bool has_common_queue = queued_pong_count_ >= kMinQueuedPongCount &&
                                 services_.now < queued_pong_time_ + kCommonDelayLifetime;
-  return std::max(GetPeer(peer).queue.GetDelay(services_.now),
-                  has_common_queue ? common_queue_delay_ : 0s);
+  return has_common_queue ? common_queue_delay_ : 0s;
 }
 
 bool Peers::HasReservedId(HostId peer, uint64_t capabilities) const {

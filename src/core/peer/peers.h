@@ -140,8 +140,12 @@ class Peers final : private HandshakePacer::Delegate {
   // From the Ping of that Pong to the Pong's arrival in the socket.
   [[nodiscard]] Duration GetLastPongDelay(HostId peer) { return GetPeer(peer).last_pong_delay; }
   [[nodiscard]] Time GetLastPingTime(HostId peer) { return GetPeer(peer).last_ping_time; }
-  // The recent delay in a queue on the path to `peer`, or on the paths to all peers; 0 if none.
-  [[nodiscard]] Duration GetQueueDelay(HostId peer);
+  // The recent delay in a queue on the paths to all peers; 0 if there is none.
+  [[nodiscard]] Duration GetCommonQueueDelay() const;
+  // The same, or on the path to `peer`.
+  [[nodiscard]] Duration GetQueueDelay(HostId peer) {
+    return std::max(GetPeer(peer).queue.GetDelay(services_.now), GetCommonQueueDelay());
+  }
   // The least time between two repetitions of an unanswered request, other than a demotion.
   [[nodiscard]] Duration GetMinRepeatInterval(HostId peer) {
     return std::min<Duration>(QueueMeter::kDelaysPerInterval * GetQueueDelay(peer), 4s);

@@ -119,9 +119,11 @@ Time RetryLimiter::GetNextPingTime(HostId peer, const Window& window, Urgency ur
   if (services_.now < urgency.end)
     return std::max(window.urgent_ping_time,
                     get_time(queue_interval / kUrgentQueueIntervalDivisor));
-  // One late Pong can be due to a pause that has ended, unless the next is overdue too.
+  // One late Pong can be due to a pause that has ended, unless the next is overdue too, or
+  // those of other peers were late as well.
+  const bool is_queue_confirmed = window.ping_count > 1 || peers_.GetCommonQueueDelay() > 0s;
   return std::max({window.background_ping_time, get_time(queue_interval),
-                   get_time(window.ping_count > 1 ? peers_.GetMinRepeatInterval(peer) : 0s)});
+                   get_time(is_queue_confirmed ? peers_.GetMinRepeatInterval(peer) : 0s)});
 }
 
 void RetryLimiter::Serve(HostId peer, Window& window) {

@@ -52,9 +52,13 @@ bool SourcePortSelector::TryStartRound(HostId peer, bool is_repeated_search) {
   const double refill_count =
       std::chrono::duration<double>(now - std::exchange(refill_time_, now)) / kRoundTokenInterval;
   spent_token_count_ = std::max(spent_token_count_ - refill_count, 0.0);
+  // A path can fail after its queue, and then brings no Pong that would show the queue's end.
+  const bool has_queue =
+      peers_.GetCommonQueueDelay() > 0s ||
+      (peers_.GetQueueDelay(peer) > 0s &&
+       now < peers_.GetLastPongTime(peer) + std::max<Duration>(1s, GetMinSearchInterval()));
   // Dead hosts leave half of the tokens to new searches.
-  if (spent_token_count_ + 1 > kMaxRoundTokenCount / (is_repeated_search ? 2 : 1) ||
-      peers_.GetQueueDelay(peer) > 0s) {
+  if (spent_token_count_ + 1 > kMaxRoundTokenCount / (is_repeated_search ? 2 : 1) || has_queue) {
     return false;
   }
   ++spent_token_count_;

@@ -154,9 +154,12 @@ void InboundTransfer::Start(HostId sender, uint64_t granted_size) {
 }
 
 // A bulk flow recovers from a single loss as fast as any other, but can be starved for minutes.
+// Behind a queue, losses are not single.
 Urgency InboundTransfer::GetRetryUrgency() const {
-  return {std::max(GetUrgency(group_.GetSpec(), group_.GetTerms().deadline).end,
-                   data_time_ + kMaxUrgentBackoff)};
+  const Urgency urgency = GetUrgency(group_.GetSpec(), group_.GetTerms().deadline);
+  const Time end = data_time_ + kMaxUrgentBackoff;
+  return end <= urgency.end || group_.ports_.GetPeers().GetQueueDelay(sender_) > 0s ? urgency
+                                                                                    : Urgency{end};
 }
 
 void InboundTransfer::Enqueue() {
