@@ -110,6 +110,19 @@ A phase passes only a name, and `v1` can mean "with `search` at `v1`" (K1764) or
 
 The costs: for 15 s after a service gains or loses its tree's version, queries report an alias. A caller that always names its version loses the queries that run when a service gains it, and all of them for 15 s when a service loses it.
 
+## Partial choices
+
+The independent test then lost queries that 0.7.0 completes (K1961, K1963, K1964). In each, one branch had chosen what another could not follow: a narrower version, `""` for all services, or a version that only its own hosts have.
+A reply now marks such a choice as *partial*, and any less partial reply overrules it.
+
+| Option | Why not |
+|---|---|
+| Make no such choice | It undoes U34, K1762 and K1763 |
+| Mark the tree, in an entry of its bindings, if a lead above cannot start again | The entry contradicts the default binding of a nested gather on another node |
+| **A flag in the request forbids partial choices** | Chosen, and the only one built |
+
+A lead sets the flag below a lead of 0.7.0, after 16 MiB of held replies, and for 15 s after a conflict in the second half of a timeout. The tree then chooses as 0.7.0 does.
+
 ## Members of 0.6.0
 
 Nothing in a reply of 0.6.0 tells a leaf from an aggregator, and its requests do not name their root. So each counts as an unversioned use of all services (K1641), which keeps a leaf of 0.6.0 out of a versioned tree.
@@ -117,5 +130,7 @@ A registration does not show its library's release, but a nested gather does. So
 
 ## What remains
 
+- A sibling that overrules a partial choice after half of the timeout makes one query in 15 s miss.
+- A relay of 0.7.0 drops the flag that forbids partial choices, which matters in a tree of three tiers under a root of 0.7.0.
 - A later phase is not checked if it uses another client, starts over 15 s later, or concerns a service that a tree of more than 16 has not listed.
 - A library of 0.6.0 that nests across nodes can still mix, if the other node runs 0.6.0 or neither its directory nor the answering host knows of the first version yet.

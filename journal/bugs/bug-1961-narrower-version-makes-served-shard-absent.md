@@ -1,6 +1,6 @@
 # K1961: A tree takes a version that lacks a shard, although another version has all of them
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the fixes for shards and versions.
@@ -15,4 +15,7 @@ tolerates absent shards completes without it. It takes one of three triggers, an
 **Cause.** `VersionDraw::AdmitNarrowerVersions` relies on the root to hold provisional replies and to start again. A root of 0.7.0 cannot, and `GatherVersion::FillReport` clears `can_hold_replies_` after any result,
 even one that has used no version. The root then repeats the call of the aggregator that had no choice, with the version that lacks its shard.
 
-**Tests.** Script: `operations/narrower_version_makes_served_shard_absent`, also with `--trigger old_root` and `--trigger slow_sibling`.
+**Fix.** A gather starts again even if its caller has results, whose duplicates the library drops. No narrower version is drawn below a lead without `Capability::kVersionFinality`.
+The replies of a narrower version are held for three quarters of the timeout; see [the design](../tree-version.md#partial-choices), also for what remains.
+
+**Tests.** `VersionDeploymentTest.*OverrulesANarrowerVersion*`. Script: `operations/narrower_version_makes_served_shard_absent`, also with `--trigger old_root` and `--trigger slow_sibling`.

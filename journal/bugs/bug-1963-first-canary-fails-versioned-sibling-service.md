@@ -1,6 +1,6 @@
 # K1963: The first canary of one service fails the gathers of another in its tree
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes for shards and versions.
@@ -11,4 +11,7 @@ Severity: other
 **Cause.** The fix of K1762. The first gather draws `""`, and `GatherVersion::MergeReply` then calls `ForbidChoice`, which binds `search` to a version that it lacks. The handler is not run again with `v1`,
 because `better_version` covers only the service of the draw.
 
-**Tests.** Script: `operations/first_canary_fails_versioned_sibling_service`, also with `--weight 0`.
+**Fix.** `""` binds the other services only once some version of the first has as many shards. If a further service then lacks `""`, the handler runs again with that service's version, and a sibling that
+needs a version overrules the reply. The costs: such a canary gets all of these queries whatever its weight, and the handler runs twice for those that drew `""`.
+
+**Tests.** `VersionDeploymentTest.TheFirstVersionOfAService*` and `AServiceStaysUnversioned*`. Script: `operations/first_canary_fails_versioned_sibling_service`, also with `--weight 0`.

@@ -1,6 +1,6 @@
 # K1967: Queries report an alias for as long as aggregators run both with and without a version
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes for shards and versions.
@@ -11,4 +11,6 @@ Severity: other
 **Cause.** The root draws either kind of aggregator, and both trees have `v1`, with opposite bindings of the aggregators' service. `VersionHistory::AddReport` takes that for a change, and each query renews
 the binding that contradicts the other kind.
 
-**Tests.** Script: `operations/alias_outlasts_its_retention_time`.
+**Fix.** That of [K1960](bug-1960-later-phase-by-host-fails-on-any-version.md). Also, any client of this release now takes an alias for its version.
+
+**Tests.** `VersionDeploymentTest.AggregatorsWithAndWithoutAVersionReportNoAlias`. Script: `operations/alias_outlasts_its_retention_time`.

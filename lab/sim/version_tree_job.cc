@@ -90,7 +90,9 @@ void VersionTreeJob::HandleClientStart(HostId host) {
 
 // The last byte of a request is the number of tiers below its calls.
 GatherRequest VersionTreeJob::DrawRequest(uint8_t depth, size_t service) {
-  GatherRequest request{.service = GetTreeServiceName(service), .shard_ids = {0, 1}};
+  GatherRequest request{.service = GetTreeServiceName(service),
+                        .service_owner_uid = kSimulatedUid,
+                        .shard_ids = {0, 1}};
   std::vector<std::byte> payload;
   // In a tree that has no version yet, a gather by host asks for the registrations without one.
   const bool can_use_hosts = !is_settled_ || processes_[2 * service + 1].version.empty();
@@ -120,8 +122,8 @@ void VersionTreeJob::ContinueCall(HostId host, const ServiceCall& call, uint64_t
 }
 
 void VersionTreeJob::StartQuery(bool must_succeed) {
-  GatherRequest request =
-      DrawRequest(1 + sampler_.DrawIndex(2), sampler_.DrawIndex(service_count_));
+  const size_t service = sampler_.DrawIndex(service_count_);
+  GatherRequest request = DrawRequest(1 + sampler_.DrawIndex(2), service);
   request.timeout = kTreeQueryTimeout;
   if (!must_succeed && sampler_.DrawIndex(8) == 0) request.version = "a";
   const HostId host = DrawHost();
@@ -131,6 +133,12 @@ void VersionTreeJob::StartQuery(bool must_succeed) {
   StartGather(host, request, [=, this](const std::string& text, const std::string& version) {
     CheckQuery(text, version, must_succeed);
     if (!has_later_phase) return;
+    // A later phase that names a version asks for it of the root's own service in any case.
+    std::string first_text;
+    for (const absl::string_view entry : absl::StrSplit(text, '|')) {
+      if (version.empty() || entry != fmt::format("{}@", service))
+        first_text += "|" + std::string(entry);
+    }
     GatherRequest later_request = request;
     later_request.version = version;
     const Duration delay(std::llround(sampler_.DrawLogUniform(1e6, 1e9)));
@@ -139,7 +147,7 @@ void VersionTreeJob::StartQuery(bool must_succeed) {
       if (client_stop_counts_[host] != stop_count) return;
       StartGather(host, later_request,
                   [=, this](const std::string& later_text, const std::string&) {
-                    CheckQuery(text + later_text, version, /*must_succeed=*/false);
+                    CheckQuery(first_text + later_text, version, /*must_succeed=*/false);
                   });
     });
   });

@@ -39,6 +39,14 @@ bool TreeVersion::TryBind(uint64_t service, const std::string& version) {
   return TryMerge(use);
 }
 
+void TreeVersion::EraseEntry(uint64_t service) {
+  std::array<Entry, kMaxServiceCount> kept{};
+  const auto is_other = [&](Entry entry) {
+    return (entry | 1) != (static_cast<Entry>(service) | 1);
+  };
+  SetEntries({kept.data(), std::ranges::copy_if(GetEntries(), kept.data(), is_other).out});
+}
+
 bool TreeVersion::IsAllowedBy(const TreeVersion& other) const {
   const bool allows_any_version =
       other.version_.empty() && other.default_binding_ == VersionBinding::kNone;

@@ -20,6 +20,13 @@ enum class VersionBinding : uint8_t {
   kVersioned,    // Those of the tree's version.
 };
 
+// Whether a sibling may overrule what a call has chosen. The values are the wire format.
+enum class VersionFinality : uint8_t {
+  kFinal,
+  kProvisional,  // Another version would have suited the call too.
+  kPartial,      // The same, and the choice may lack a shard or a service that a sibling needs.
+};
+
 // A tree has at most one version, and binds each service to that version or to none. Both only ever
 // go from undecided to decided, so a reply is consistent with all others if their states merge.
 class TreeVersion {
@@ -28,6 +35,9 @@ class TreeVersion {
   static constexpr size_t kMaxServiceCount = 16;
   // The key of a service, whose lowest bit is replaced by whether it is versioned.
   using Entry = uint32_t;
+
+  // It stands for no service, but for PreferUnversioned.
+  static constexpr Entry kPreferenceEntry = 0;
 
   static VersionBinding GetEntryBinding(Entry entry) {
     return (entry & 1) != 0 ? VersionBinding::kVersioned : VersionBinding::kUnversioned;
@@ -48,7 +58,7 @@ class TreeVersion {
     return std::span(entries_).first(entry_count_);
   }
   [[nodiscard]] bool PrefersUnversioned() const {
-    return GetBinding(kPreferenceKey) == VersionBinding::kUnversioned;
+    return GetBinding(kPreferenceEntry) == VersionBinding::kUnversioned;
   }
   // As an encoded optional.
   [[nodiscard]] size_t GetMaxEncodedSize() const { return 4 + version_.size() + 5 * entry_count_; }
@@ -62,11 +72,12 @@ class TreeVersion {
   }
   // The tree uses the unversioned registrations of a service that also has versions. So each
   // further service that has such registrations must use them too.
-  void PreferUnversioned() { TryBind(kPreferenceKey, ""); }
+  void PreferUnversioned() { TryBind(kPreferenceEntry, ""); }
   // These add a use of `version` of `service`, or all uses of `other`. They return false, and
   // change nothing, if one tree must not have both.
   bool TryBind(uint64_t service, const std::string& version);
   bool TryMerge(const TreeVersion& other);
+  void EraseEntry(uint64_t service);
 
   bool operator==(const TreeVersion&) const = default;
 
@@ -79,9 +90,6 @@ class TreeVersion {
   }
 
  private:
-  // The entry of this key stands for no service, but for PreferUnversioned.
-  static constexpr uint64_t kPreferenceKey = 0;
-
   // Leaves out those that have the default binding. The rest must fit.
   void SetEntries(std::span<const Entry> entries);
   [[nodiscard]] bool IsValid() const;

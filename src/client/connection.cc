@@ -235,6 +235,10 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   } else if (std::holds_alternative<ReleaseRequest>(request)) {
     ++unfinished_release_count_;
     may_be_deferred = unfinished_read_count_ > 0;
+  } else if (const auto* gather = std::get_if<GatherRequest>(&request);
+             gather != nullptr && gather->version) {
+    // The session may change what a later phase asks for; see VersionHistory::StartPhase.
+    may_be_deferred = now < version_rewrite_expiry_.load() || MayBeVersionAlias(*gather->version);
   }
   bulk_sends_.RecordRequest(now, request);
   // A request enters bulk_sends_ before it leaves the backlog, so that is checked later.
@@ -620,6 +624,7 @@ void DaemonConnection::HandleConnect(const LeadIdentity& identity) {
   node_clock_offset_ = identity.clock_offset;
   reconnect_delay_ = {};
   session_.SetNodeClockOffset(identity.clock_offset);
+  session_.SetUid(identity.owner_uid);
   session_.SetDaemonBootId(identity.boot_id);
   supports_shard_ids_ = identity.supports_shard_ids || local_node_;
   session_.SetShardIdSupport(supports_shard_ids_);
@@ -770,6 +775,7 @@ void DaemonConnection::DeliverReplies() {
     if (is_closed_) AcceptSubmissions();
     const uint64_t unfinished_count = session_.GetRequestCount();
     request_count_ -= std::exchange(accepted_count_, unfinished_count) - unfinished_count;
+    version_rewrite_expiry_ = session_.GetVersionRewriteExpiry();
     session_.TakeDeliveries(deliveries_);
     next_delivery_index_ = 0;
     UpdateTimer();

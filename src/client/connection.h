@@ -172,6 +172,7 @@ class DaemonConnection final : public EventHandler,
   std::atomic<Duration> node_clock_offset_{};  // See ipc/time_namespace.h.
   std::atomic<Duration> callback_delay_{};
   std::atomic<Time> callback_delay_time_{};
+  std::atomic<Time> version_rewrite_expiry_ = Time::min();  // A copy of the session's.
   std::atomic<uint64_t> last_request_id_ = 0;
   std::atomic<uint64_t> last_serve_request_id_ = 0;
   EndedGatherBytes ended_gather_bytes_;

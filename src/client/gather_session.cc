@@ -20,7 +20,8 @@ bool NeedsShardIdSupport(const ClientRequest& request) {
 void GatherSession::StartGather(Time now, uint64_t request_id, ClientRequest request,
                                 Time notice_time, ReplyHandler handler) {
   GatherView view(std::get<GatherRequest>(request));
-  VersionHistory::Phase phase = version_history_.StartPhase(now, std::get<GatherRequest>(request));
+  VersionHistory::Phase phase =
+      version_history_.StartPhase(now, uid_, std::get<GatherRequest>(request));
   auto gather =
       std::make_unique<Gather>(Gather{std::move(view), std::move(request),
                                       ShareHandler(std::move(handler)), kNever, std::move(phase)});

@@ -40,6 +40,7 @@ class GatherSession {
   // The remaining methods are those of ClientSession.
   void Stop(Time now, uint64_t request_id);
   void SetShardIdSupport(bool is_supported) { supports_shard_ids_ = is_supported; }
+  void SetUid(uint32_t uid) { uid_ = uid; }
   void HandleConnect(BootId daemon_boot_id);
   void HandleDisconnect(Time now);
   void HandleReply(Time now, uint64_t request_id, NodeReply reply);
@@ -54,6 +55,7 @@ class GatherSession {
     const auto found = services_.find(request_id);
     return found == services_.end() ? nullptr : &found->second.handler;
   }
+  [[nodiscard]] Time GetVersionRewriteExpiry() const { return version_history_.GetRewriteExpiry(); }
   [[nodiscard]] bool HasServices() const { return !services_.empty(); }
   void ListHotState(CacheLineList& list) const {
     if (services_.empty()) return;
@@ -107,6 +109,7 @@ class GatherSession {
   bool is_connected_ = false;
   bool supports_shard_ids_ = true;
   bool is_node_restarting_ = false;  // From its announcement to the next connection.
+  uint32_t uid_ = 0;
   VersionHistory version_history_;
   GatherMap gathers_;
   ServiceMap services_;

@@ -68,6 +68,10 @@ class ClientSession {
   void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }
   // Call before HandleConnect; see NeedsShardIdSupport.
   void SetShardIdSupport(bool is_supported) { gathers_.SetShardIdSupport(is_supported); }
+  // The uid that the node sees.
+  void SetUid(uint32_t uid) { gathers_.SetUid(uid); }
+  // See VersionHistory::GetRewriteExpiry.
+  [[nodiscard]] Time GetVersionRewriteExpiry() const { return gathers_.GetVersionRewriteExpiry(); }
   // See LeadIdentity::clock_offset.
   void SetNodeClockOffset(Duration offset) { node_clock_offset_ = offset; }
   // Sends every unfinished request but the deferred ones, in the order of Submit.

@@ -1,5 +1,7 @@
 #include "client/version_history.h"
 
+#include <charconv>
+
 #include "base/error.h"
 
 namespace coflow {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxVersionRecordCount = 256;
 constexpr size_t kMaxRecordBindingCount = 1024;
+constexpr size_t kAliasSuffixBytes = 9;
 
 // The name 0 is the version itself.
 std::string MakeVersionName(const std::string& version, uint32_t index) {
@@ -14,6 +17,25 @@ std::string MakeVersionName(const std::string& version, uint32_t index) {
   const auto hash = static_cast<uint32_t>(ComputeChecksum(std::as_bytes(std::span(version))));
   const std::string suffix = fmt::format("~{:08x}", hash + index);
   return version.substr(0, kMaxVersionBytes - suffix.size()) + suffix;
+}
+
+// The version behind the alias of another client, or else `name`.
+std::string RemoveAliasSuffix(const std::string& name) {
+  if (!MayBeVersionAlias(name)) return name;
+  std::string version = name.substr(0, name.size() - kAliasSuffixBytes);
+  uint32_t number = 0;
+  std::from_chars(name.data() + version.size() + 1, name.data() + name.size(), number, 16);
+  const uint32_t index =
+      number - static_cast<uint32_t>(ComputeChecksum(std::as_bytes(std::span(version))));
+  if (index <= kMaxVersionRecordCount && MakeVersionName(version, index) == name) return version;
+  return name;
+}
+
+// A root that names a version asks for that version of its own service, so it does not matter to a
+// later phase that the root's aggregators had none, or were of kAnyVersion.
+TreeVersion GetPhaseBindings(const VersionHistory::Phase& phase, TreeVersion tree) {
+  if (phase.is_service_unversioned) tree.EraseEntry(phase.service);
+  return tree;
 }
 
 template <typename Map>
@@ -24,6 +46,10 @@ void EraseEarliestExpiry(Map& map) {
 }
 
 }  // namespace
+
+bool MayBeVersionAlias(std::string_view name) {
+  return name.size() > kAliasSuffixBytes && name[name.size() - kAliasSuffixBytes] == '~';
+}
 
 const VersionHistory::Binding* VersionHistory::Record::FindBinding(Time time,
                                                                    TreeVersion::Entry entry) const {
@@ -58,6 +84,21 @@ void VersionHistory::Record::AddBindings(Time now, const TreeVersion& tree) {
   }
 }
 
+void VersionHistory::RenewRecord(Time now, Record& record, const TreeVersion& tree) {
+  record.AddBindings(now, tree);
+  if (std::ranges::count(tree.GetEntries(), TreeVersion::kPreferenceEntry) > 0 ||
+      record.HasOutdatedBinding(now, tree)) {
+    rewrite_expiry_ = record.expiry;
+  }
+}
+
+bool VersionHistory::CheckContradiction(Time now, Record& record, Time time,
+                                        const TreeVersion& tree) {
+  if (!record.CheckContradiction(time, tree)) return false;
+  rewrite_expiry_ = now + kRetentionTime;
+  return true;
+}
+
 VersionHistory::Record& VersionHistory::FindOrAddRecord(const std::string& name,
                                                         const std::string& version) {
   if (const auto found = records_.find(name); found != records_.end()) return found->second;
@@ -65,33 +106,47 @@ VersionHistory::Record& VersionHistory::FindOrAddRecord(const std::string& name,
   return records_[name] = {.version = version};
 }
 
-VersionHistory::Phase VersionHistory::StartPhase(Time now, GatherRequest& request) const {
-  Phase phase{.is_root = request.parent_call_id == 0,
-              .start_time = now,
-              .passed_name = request.version.value_or("")};
+VersionHistory::Phase VersionHistory::StartPhase(Time now, uint32_t uid,
+                                                 GatherRequest& request) const {
+  Phase phase{
+      .is_root = request.parent_call_id == 0,
+      .start_time = now,
+      .service = ComputeServiceKey(request.service_owner_uid.value_or(uid), request.service),
+      .passed_name = request.version.value_or("")};
   const auto found = records_.find(phase.passed_name);
-  if (found == records_.end()) return phase;
+  if (found == records_.end()) {
+    if (request.version) request.version = RemoveAliasSuffix(*request.version);
+    return phase;
+  }
   const Record& record = found->second;
   request.version = record.version;
   if (!phase.is_root) return phase;
   request.tree_version = TreeVersion(record.version);
+  // A tree has used a service without a version although it has some, and this one would not.
+  const bool has_skipped_versions =
+      record.FindBinding(now, TreeVersion::kPreferenceEntry) != nullptr;
   for (const auto& [entry, binding] : record.bindings) {
+    if (entry == TreeVersion::kPreferenceEntry || binding.expiry <= now ||
+        TreeVersion::GetEntryBinding(entry) == VersionBinding::kVersioned) {
+      continue;
+    }
     // The tree needs room for its other services.
     if (2 * request.tree_version.GetEntries().size() == TreeVersion::kMaxServiceCount) break;
-    if (binding.is_outdated && binding.expiry > now) request.tree_version.TryBind(entry, "");
+    if (binding.is_outdated || has_skipped_versions) request.tree_version.TryBind(entry, "");
   }
   return phase;
 }
 
 void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions) {
-  const TreeVersion& tree = versions.tree_version;
-  const std::string& version = tree.GetVersion();
+  const std::string& version = versions.tree_version.GetVersion();
   if (!phase.is_root || version.empty()) return;
+  phase.is_service_unversioned = versions.served_version.empty();
+  const TreeVersion tree = GetPhaseBindings(phase, versions.tree_version);
   // After a contradiction, the name stays that of the replies that the caller has got.
   if (phase.reported_name != version) versions.alias = phase.reported_name;
   if (phase.error) return;
   const auto passed = records_.find(phase.passed_name);
-  if (passed != records_.end() && passed->second.CheckContradiction(phase.start_time, tree)) {
+  if (passed != records_.end() && CheckContradiction(now, passed->second, phase.start_time, tree)) {
     phase.error =
         MakeError(ErrorCode::kNotFound,
                   "a service of the tree has gained or lost version {:?} since an earlier "
@@ -103,8 +158,9 @@ void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions)
   std::string name = phase.passed_name.empty() ? version : phase.passed_name;
   for (uint32_t index = 0;; name = MakeVersionName(version, index++)) {
     Record& record = FindOrAddRecord(name, version);
-    if (record.CheckContradiction(now, tree) || record.HasOutdatedBinding(now, tree)) continue;
-    record.AddBindings(now, tree);
+    if (CheckContradiction(now, record, now, tree) || record.HasOutdatedBinding(now, tree))
+      continue;
+    RenewRecord(now, record, tree);
     break;
   }
   versions.alias = name == version ? "" : name;
@@ -114,7 +170,7 @@ void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions)
 void VersionHistory::EndPhase(Time now, const Phase& phase, const TreeVersion& tree) {
   if (phase.error) return;
   const auto found = records_.find(phase.reported_name);
-  if (found != records_.end()) found->second.AddBindings(now, tree);
+  if (found != records_.end()) RenewRecord(now, found->second, GetPhaseBindings(phase, tree));
 }
 
 }  // namespace coflow

@@ -11,8 +11,12 @@
 #include <map>
 
 #include "base/gather_requests.h"
+#include "base/service_key.h"
 
 namespace coflow {
+
+// Whether `name` has the form of an alias.
+bool MayBeVersionAlias(std::string_view name);
 
 class VersionHistory {
  public:
@@ -24,13 +28,18 @@ class VersionHistory {
   struct Phase {
     bool is_root = false;  // A nested gather shares the bindings of its parent instead.
     Time start_time;
-    std::string passed_name;     // Empty unless the caller has passed a version.
-    std::string reported_name;   // Empty unless the tree has a version.
-    std::optional<Error> error;  // The tree contradicts `passed_name`.
+    ServiceKey service = 0;
+    bool is_service_unversioned = false;  // The gather has asked for "" of `service`.
+    std::string passed_name;              // Empty unless the caller has passed a version.
+    std::string reported_name;            // Empty unless the tree has a version.
+    std::optional<Error> error;           // The tree contradicts `passed_name`.
   };
 
   // Replaces an alias in `request`, and adds the bindings that the tree would not make by itself.
-  Phase StartPhase(Time now, GatherRequest& request) const;
+  // `uid` is the client's.
+  Phase StartPhase(Time now, uint32_t uid, GatherRequest& request) const;
+  // From then on, StartPhase changes the meaning of no request but one that passes an alias.
+  [[nodiscard]] Time GetRewriteExpiry() const { return rewrite_expiry_; }
   // Checks and records a report of the node, and sets its `alias`.
   void AddReport(Time now, Phase& phase, GatherVersions& versions);
   // The retention of the bindings in `tree` counts from now.
@@ -54,9 +63,12 @@ class VersionHistory {
     absl::btree_map<TreeVersion::Entry, Binding> bindings;
   };
 
+  void RenewRecord(Time now, Record& record, const TreeVersion& tree);
+  bool CheckContradiction(Time now, Record& record, Time time, const TreeVersion& tree);
   Record& FindOrAddRecord(const std::string& name, const std::string& version);
 
   std::map<std::string, Record> records_;  // By the reported name.
+  Time rewrite_expiry_ = Time::min();
 };
 
 }  // namespace coflow

@@ -15,6 +15,7 @@ struct PublishedHost {
   uint32_t rack_hash = 0;  // 0 without a label, as is the next.
   uint32_t zone_hash = 0;
   bool is_stopping = false;
+  bool matches_any_version = false;  // See HostRecord.
 };
 
 class PublishedHosts {

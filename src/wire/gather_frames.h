@@ -134,6 +134,7 @@ struct RequestBody {
   Addressing addressing = Addressing::kByHost;
   std::string version;
   std::optional<TreeVersion> tree_version;  // See RequestWriter::NeedsTreeVersion.
+  bool forbids_partial_version = false;     // See SharedTree.
   Bytes payload;
 
   template <typename Codec>
@@ -144,7 +145,8 @@ struct RequestBody {
     codec(addressing == Addressing::kByHost ? service : empty_name, service_owner_uid, caller_uid,
           coflow_id, timeout, weight, shard_count, cost, sibling_count, shedding_rank,
           reply_delay_us, offer);
-    const bool has_addressing = addressing != Addressing::kByHost || tree_version;
+    const bool has_addressing =
+        addressing != Addressing::kByHost || tree_version || forbids_partial_version;
     if (Codec::kIsDecoder || ack_delay_us > 0 || has_addressing) {
       SerializeTrailingFields(codec, ack_delay_us, usual_delay_us, declinable_targets,
                               failover_count);
@@ -155,6 +157,8 @@ struct RequestBody {
     if (addressing == Addressing::kById) {
       for (CallTarget& target : targets) codec(target.shard_id);
     }
+    if (Codec::kIsDecoder || forbids_partial_version)
+      SerializeTrailingFields(codec, forbids_partial_version);
     codec.Require(addressing <= Addressing::kById && version.size() <= kMaxVersionBytes);
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
@@ -239,7 +243,7 @@ struct CallTimes {
 // Which registration has answered a call of Addressing::kByHost.
 enum class RegistrationKind : uint8_t {
   kUnversioned,                // Also for any other addressing, and from hosts of 0.7.0 or earlier.
-  kUnversionedBesideVersions,  // The host has versions of the service, and the tree has none.
+  kUnversionedBesideVersions,  // The host also has versions of the service.
   kVersioned,                  // One of the tree's version.
   kAny,                        // One of kAnyVersion, in a tree that has not bound the service.
 };
@@ -260,25 +264,24 @@ struct ReplyFrame {
   std::optional<TreeVersion> tree_version;  // What the gathers nested in the call have used.
   HostDelays delays;
   RegistrationKind registration = RegistrationKind::kUnversioned;
-  // The nested gathers have drawn their version, and another would have suited them too.
-  bool is_version_provisional = false;
+  VersionFinality finality = VersionFinality::kFinal;  // Of `registration` and `tree_version`.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
           handler_time_us, queue_time_us);
-    const bool has_registration = is_version_provisional || Codec::kIsDecoder ||
+    const bool has_registration = finality != VersionFinality::kFinal || Codec::kIsDecoder ||
                                   registration != RegistrationKind::kUnversioned;
     const bool has_versions = has_registration || tree_version;
     if (has_versions || optional_wait_us > 0 || !delays.IsZero())
       SerializeTrailingFields(codec, optional_wait_us);
     if (has_versions || !delays.IsZero()) SerializeTrailingFields(codec, delays);
     if (has_versions) SerializeTrailingFields(codec, tree_version);
-    if (has_registration) SerializeTrailingFields(codec, registration, is_version_provisional);
+    if (has_registration) SerializeTrailingFields(codec, registration, finality);
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
                   payload.size() <= size - ungranted_size &&
-                  registration <= RegistrationKind::kAny);
+                  registration <= RegistrationKind::kAny && finality <= VersionFinality::kPartial);
   }
 };
 

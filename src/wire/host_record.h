@@ -49,13 +49,16 @@ struct HostRecord {
   std::vector<ShardRegistration> registrations;
   bool is_joiner = false;
   bool is_stopping = false;  // The host refuses new calls until its next incarnation.
+  // Its registrations of kAnyVersion take calls by id for every version. With 0.7.0, they take only
+  // those for kAnyVersion. A lead must know that before any handshake, so it is no Capability.
+  bool matches_any_version = false;
 
   bool operator==(const HostRecord&) const = default;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(name, address, labels.rack, labels.zone, link_kbps, start_unix_seconds, registrations);
-    SerializeFlags(codec, is_joiner, is_stopping);
+    SerializeFlags(codec, is_joiner, is_stopping, matches_any_version);
     codec.Require(link_kbps > 0);
   }
 };

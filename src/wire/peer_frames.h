@@ -21,8 +21,9 @@ enum class Capability : uint8_t {
   kDirectory,     // The frames of directory_frames.h, and joiners.
   // The directory is in use. A node sets this bit from then on; it is not in kOwnCapabilities.
   kActiveDirectory,
-  kJoiner,         // The host is not in a cluster file. Only such a host sets this bit.
-  kSurplusCopies,  // SurplusNoticeFrame, and CopyHandoverFrame::is_surplus_query.
+  kJoiner,           // The host is not in a cluster file. Only such a host sets this bit.
+  kSurplusCopies,    // SurplusNoticeFrame, and CopyHandoverFrame::is_surplus_query.
+  kVersionFinality,  // A lead lets a reply overrule those whose version is not final.
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {
@@ -33,7 +34,7 @@ inline constexpr uint64_t kOwnCapabilities =
     GetCapabilityBit(Capability::kDirectoryIds) | GetCapabilityBit(Capability::kHostHealth) |
     GetCapabilityBit(Capability::kSourcePorts) | GetCapabilityBit(Capability::kManyMoves) |
     GetCapabilityBit(Capability::kCoalescing) | GetCapabilityBit(Capability::kDirectory) |
-    GetCapabilityBit(Capability::kSurplusCopies);
+    GetCapabilityBit(Capability::kSurplusCopies) | GetCapabilityBit(Capability::kVersionFinality);
 
 // Asks for a Pong: to verify an incarnation, or to measure the path.
 struct PingFrame {

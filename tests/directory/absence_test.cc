@@ -1,4 +1,6 @@
 // A directory that may lack a shard or a host must not report it as absent.
+#include <gtest/gtest-spi.h>
+
 #include "directory/directory_fixture.h"
 
 namespace coflow {
@@ -148,6 +150,71 @@ TEST_F(AbsenceTest, ShardOfALostHostIsUnavailableUntilThatHostGivesItUp) {
   network->is_blocked = nullptr;
   ASSERT_TRUE(WaitUntilConverged(2s));
   ExpectShardError(GetMachine(0), 2, ErrorCode::kNotFound);
+}
+
+// K1968.
+TEST_F(AbsenceTest, ShardOfALostHostIsAbsentOnceItsReplacementGivesItUp) {
+  Start({.listed_count = 3}, 1);
+  ServeOwnShards();
+  Serve(2, {2, 30});
+  Serve(3, {3, 30});
+  network->RunFor(1s);
+  GetMachine(3).Kill();
+  network->RunFor(20s);
+  Serve(1, {1, 3});
+  network->RunFor(1s);
+  Serve(1, {1});
+  Serve(2, {2});
+  network->RunFor(1s);
+  network->AddMachine().Join(&GetMachine(0));
+  for (const size_t lead : {0, 4}) {
+    ExpectShardError(GetMachine(lead), 3, ErrorCode::kNotFound);
+    ExpectShardError(GetMachine(lead), 30, ErrorCode::kUnavailable);
+  }
+}
+
+// K1954, which is open: the test states the right result, and expects that statement to fail.
+TEST_F(AbsenceTest, KnownBugShardThatACutOffHostTakesOnIsAbsent) {
+  Start({.listed_count = 3});
+  ServeOwnShards();
+  network->RunFor(1s);
+  Isolate(2);
+  Serve(2, {2, 20});
+  network->RunFor(20s);
+  EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable), "errors");
+  network->is_blocked = nullptr;
+  ASSERT_TRUE(WaitUntilConverged(3s));
+  ExpectCompleteGather(GetMachine(0), {20});
+}
+
+// K1955, which is open too. The listed hosts have no data directories.
+TEST_F(AbsenceTest, KnownBugShardOfAJoinerIsAbsentAfterAllListedHostsRestart) {
+  Start({.listed_count = 2}, 1);
+  ServeOwnShards();
+  network->RunFor(1s);
+  for (const size_t index : {0, 1}) GetMachine(index).Kill();
+  GetMachine(2).SetPaused(true);
+  for (const size_t index : {0, 1}) GetMachine(index).StartListed();
+  network->RunFor(1500ms);
+  EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 2, ErrorCode::kUnavailable), "errors");
+  GetMachine(2).SetPaused(false);
+  ASSERT_TRUE(WaitUntilConverged(10s));
+  ExpectCompleteGather(GetMachine(0), {2});
+}
+
+// K1966.
+TEST_F(AbsenceTest, ShardIsUnavailableWhileItsProcessMayStillRenewIt) {
+  Start({.listed_count = 3});
+  ServeOwnShards();
+  GetMachine(2).Submit(ServeRequest{AddressedNetwork::kService, {.shard_ids = {20}}});
+  network->RunFor(1s);
+  GetMachine(2).Stop();
+  GetMachine(2).StartListed();
+  network->RunFor(300ms);
+  ExpectCompleteGather(GetMachine(0), {2});
+  ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable);
+  network->RunFor(2s);
+  ExpectShardError(GetMachine(0), 20, ErrorCode::kNotFound);
 }
 
 TEST_F(AbsenceTest, HostThatStartsDuringAPartitionLearnsTheShardsOfTheLostHosts) {

@@ -70,6 +70,7 @@ class VersionTest : public ShardIdTest {
                                           std::optional<std::string> version = std::nullopt) {
     GatherRequest request = MakeRequest(std::move(shard_ids), std::move(version));
     request.service = std::move(service);
+    request.service_owner_uid = kSimulatedUid;
     request.requests = {MakeTestPayload(0, 10)};
     return request;
   }

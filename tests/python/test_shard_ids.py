@@ -140,6 +140,25 @@ def test_a_nested_gather_of_another_client_reports_its_version(cluster, lead):
         assert (texts, update.version) == (["1@v1"], "v1")
 
 
+def test_a_later_phase_accepts_the_alias_of_a_version(cluster, lead):
+    """K1965."""
+
+    def aggregate(request):
+        [reply] = lead.gather("index", shard_ids=[1], parent=request)
+        return reply.payload
+
+    lead.serve("index", describe_request, shard_ids=[1])
+    lead.serve("search", aggregate, shard_ids=[1], version="v1")
+    assert gather_texts(lead, [1])[0] == ["1@"]
+    lead.serve("index", describe_request, shard_ids=[1], version="v1")
+    texts, update = gather_texts(lead, [1])
+    assert texts == ["1@v1"] and update.version.startswith("v1~")
+    assert gather_texts(lead, [1], version=update.version)[0] == ["1@v1"]
+    assert gather_texts(lead, [1], version="v1")[0] == ["1@"]
+    with coflow.Client(cluster.get_socket_path(0)) as other:
+        assert gather_texts(other, [1], version=update.version)[0] == ["1@v1"]
+
+
 def test_asyncio_client_serves_and_updates_shards(cluster):
     async def run():
         async with await coflow.AsyncClient.connect(cluster.get_socket_path(0)) as client:

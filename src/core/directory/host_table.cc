@@ -17,6 +17,28 @@ uint32_t HashLabel(const std::string& label) {
                       : static_cast<uint32_t>(ComputeChecksum(std::as_bytes(std::span(text)))) | 1;
 }
 
+size_t CountRegisteredShards(const HostRecord& record) {
+  size_t count = 0;
+  for (const ShardRegistration& registration : record.registrations)
+    count += registration.shard_ids.size();
+  return count;
+}
+
+std::optional<HostId> FindIndexedReplica(const ServiceEntry* entry,
+                                         std::optional<std::string_view> version,
+                                         std::optional<uint64_t> shard_id) {
+  if (entry == nullptr) return std::nullopt;
+  for (const auto& [name, version_entry] : entry->versions) {
+    if (version.value_or(name) != name && name != kAnyVersion) continue;
+    const auto& replicas = version_entry.replicas;
+    if (const auto found = shard_id ? replicas.find(*shard_id) : replicas.begin();
+        found != replicas.end()) {
+      return found->second.front();
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool HostTable::IsNewer(HostId host, const RecordVersion& version) const {
@@ -33,6 +55,8 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
     return true;
   }
   ++services_.metrics.directory_changes;
+  const StoredRecord* previous = store_.Find(host);
+  const bool has_restarted = previous != nullptr && previous->version.boot_id != version.boot_id;
   StoredRecord& stored = store_.SetVersion(services_.now, host, version);
   if (version.state == RecordState::kSuspected) {
     AddLostHost(host);
@@ -42,6 +66,7 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
     lost_hosts_.Erase(host);
     SetRecordLost(host, stored, false);
     stored.is_listed = stored.IsLive();
+    RecordShardChanges(host, stored, has_restarted, record ? &*record : nullptr);
     ListRecord(host, std::exchange(stored.bytes, std::move(bytes)), record ? &*record : nullptr);
   }
   if (version.state >= RecordState::kDeparted) {
@@ -103,8 +128,9 @@ void HostTable::ListRecord(HostId host, Bytes old_bytes, const HostRecord* recor
     return index_.ReplaceRegistrations(services_.now, host, old_record.registrations, {});
   }
   index_.ReplaceRegistrations(services_.now, host, old_record.registrations, record->registrations);
-  hosts.Set(host, {static_cast<float>(record->link_kbps) / 1000, HashLabel(record->labels.rack),
-                   HashLabel(record->labels.zone), record->is_stopping});
+  hosts.Set(host,
+            {static_cast<float>(record->link_kbps) / 1000, HashLabel(record->labels.rack),
+             HashLabel(record->labels.zone), record->is_stopping, record->matches_any_version});
   if (host == services_.options.host) return;
   if (!services_.options.membership->Contains(host))
     services_.environment.SetPeerAddress(host, record->address);
@@ -190,17 +216,77 @@ bool HostTable::IsCutOff(size_t listed_peer_count) const {
 std::optional<HostId> HostTable::FindLostReplica(uint32_t owner_uid, std::string_view service,
                                                  std::optional<std::string_view> version,
                                                  std::optional<uint64_t> shard_id) {
-  const ServiceEntry* entry = lost_index_.FindService(owner_uid, service);
-  if (entry == nullptr) return std::nullopt;
-  for (const auto& [name, version_entry] : entry->versions) {
-    if (version.value_or(name) != name && name != kAnyVersion) continue;
-    const auto& replicas = version_entry.replicas;
-    if (const auto found = shard_id ? replicas.find(*shard_id) : replicas.begin();
-        found != replicas.end()) {
-      return found->second.front();
+  const auto host =
+      FindIndexedReplica(lost_index_.FindService(owner_uid, service), version, shard_id);
+  return host ? host
+              : FindIndexedReplica(renewal_index_.FindService(owner_uid, service), version,
+                                   shard_id);
+}
+
+void HostTable::RecordShardChanges(HostId host, StoredRecord& stored, bool has_restarted,
+                                   const HostRecord* record) {
+  HostRecord old_record = DecodeHostRecord(stored.bytes).value_or(HostRecord());
+  if (!has_restarted) {
+    for (const ShardRegistration& registration : old_record.registrations)
+      EraseReplacedShards(stored, registration);
+  }
+  if (record == nullptr) return;
+  if (CountRegisteredShards(*record) > CountRegisteredShards(old_record))
+    stored.last_gain_time = services_.now;
+  // The first renewal publishes the record. Without one, its host has waited for them itself.
+  if (!has_restarted || record->registrations.empty() || awaited_renewals_.contains(host)) return;
+  renewal_index_.ReplaceRegistrations(services_.now, host, {}, old_record.registrations);
+  awaited_renewals_[host] = {services_.now + kRegistrationRenewalTime,
+                             std::move(old_record.registrations)};
+  renewal_timer_.SetIfEarlier(services_.now + kRegistrationRenewalTime);
+}
+
+// A replica that has run beside a lost one says nothing about it, unless that has been lost for
+// long.
+void HostTable::EraseReplacedShards(const StoredRecord& stored,
+                                    const ShardRegistration& registration) {
+  const ServiceEntry* service =
+      lost_index_.FindService(registration.owner_uid, registration.service);
+  if (service == nullptr) return;
+  absl::btree_set<HostId> hosts;
+  for (const auto& [name, version] : service->versions) {
+    for (const uint64_t id : registration.shard_ids) {
+      if (const auto found = version.replicas.find(id); found != version.replicas.end())
+        hosts.insert(found->second.begin(), found->second.end());
     }
   }
-  return std::nullopt;
+  for (const HostId host : hosts) {
+    StoredRecord& lost = *store_.Find(host);
+    // It became lost at `change_time`, which is kSuspicionTimeout after its suspicion.
+    if (stored.last_gain_time < lost.change_time - kSuspicionTimeout &&
+        services_.now < lost.change_time + kTombstoneLifetime) {
+      continue;
+    }
+    SetRecordLost(host, lost, false);
+    HostRecord record = *DecodeHostRecord(lost.bytes);
+    for (ShardRegistration& other : record.registrations) {
+      if (other.owner_uid != registration.owner_uid || other.service != registration.service)
+        continue;
+      std::erase_if(other.shard_ids, [&](uint64_t id) {
+        return std::ranges::binary_search(registration.shard_ids, id);
+      });
+    }
+    std::erase_if(record.registrations, [](const auto& other) { return other.shard_ids.empty(); });
+    lost.bytes = Encode(record);
+    SetRecordLost(host, lost, true);
+  }
+}
+
+void HostTable::ExpireRenewals() {
+  absl::erase_if(awaited_renewals_, [this](const auto& item) {
+    const auto& [expiry, registrations] = item.second;
+    if (expiry > services_.now) {
+      renewal_timer_.SetIfEarlier(expiry);
+      return false;
+    }
+    renewal_index_.ReplaceRegistrations(services_.now, item.first, registrations, {});
+    return true;
+  });
 }
 
 void HostTable::ExpireRecords() {

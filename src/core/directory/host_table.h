@@ -1,6 +1,8 @@
 // Merges the records of all hosts, keeps what is derived from them up to date, and expires them.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 
 #include "core/directory/handshake_queue.h"
@@ -12,6 +14,8 @@ namespace coflow {
 
 // A suspected host stays in look-ups for this long, so that a live one can refute the suspicion.
 inline constexpr Duration kSuspicionTimeout = 5s;
+// Jobs renew their registrations soon after a restart of their daemon.
+inline constexpr Duration kRegistrationRenewalTime = 1s;
 
 class HostTable {
  public:
@@ -45,7 +49,8 @@ class HostTable {
   // Whether this host has lost all its peers, or most hosts of its cluster file, which has
   // `listed_peer_count` others.
   [[nodiscard]] bool IsCutOff(size_t listed_peer_count) const;
-  // A lost host whose last record has the shard in the version. An absent argument matches any.
+  // A lost host whose last record has the shard in the version, or a restarted one whose processes
+  // may still renew it. An absent argument matches any.
   std::optional<HostId> FindLostReplica(uint32_t owner_uid, std::string_view service,
                                         std::optional<std::string_view> version,
                                         std::optional<uint64_t> shard_id);
@@ -67,6 +72,12 @@ class HostTable {
   void AddLostHost(HostId host);
   // Adds the registrations of `stored` to those of lost hosts, or removes them.
   void SetRecordLost(HostId host, StoredRecord& stored, bool is_lost);
+  // Call before `record`, which is null for a departure, replaces the bytes of `stored`.
+  void RecordShardChanges(HostId host, StoredRecord& stored, bool has_restarted,
+                          const HostRecord* record);
+  // Removes `registration`'s shards from the lost hosts that its host, with `stored`, has replaced.
+  void EraseReplacedShards(const StoredRecord& stored, const ShardRegistration& registration);
+  void ExpireRenewals();
   void ExpireRecords();
   void ExpireTombstone(HostId host, const StoredRecord& stored);
   void EraseHost(HostId host);
@@ -81,6 +92,10 @@ class HostTable {
   uint64_t change_count_ = 0;
   LostHosts lost_hosts_;
   ShardIndex lost_index_;  // Of the records with `is_lost`.
+  // The registrations of the previous incarnations of the hosts that have just restarted.
+  absl::btree_map<HostId, std::pair<Time, std::vector<ShardRegistration>>> awaited_renewals_;
+  ShardIndex renewal_index_;
+  Timer renewal_timer_{services_.timers, [this] { ExpireRenewals(); }};
   absl::btree_set<HostId> seeds_;
   HostId last_seed_ = kUnknownHost;   // It stays lost for as long as no other seed responds.
   std::deque<HostId> expired_hosts_;  // Oldest first. Some may have returned.

@@ -5,8 +5,6 @@
 namespace coflow {
 namespace {
 
-// Jobs renew their registrations soon after a restart of their daemon.
-constexpr Duration kRegistrationRenewalTime = 1s;
 // Limits the changes that two daemons with one host id cause.
 constexpr Duration kRefutationInterval = 250ms;
 // Storing a record takes time in proportion to its size, up to 1 ms.
@@ -62,6 +60,7 @@ HostRecord OwnRecord::BuildRecord() const {
                     std::max<uint64_t>(link_kbps, 1), options.start_unix_seconds};
   record.is_joiner = options.joiner_link_mbps.has_value();
   record.is_stopping = is_stopping_;
+  record.matches_any_version = true;
   if (is_hidden_) return record;
   for (const auto& [id, entry] : registrations_) record.registrations.push_back(entry.registration);
   return record;

@@ -28,7 +28,7 @@ ReplyFrame MakeReplyFrame(const Call& call) {
           .tree_version = call.has_nested_gathers ? std::optional(call.tree->uses) : std::nullopt,
           .delays = call.host_delays,
           .registration = call.registration,
-          .is_version_provisional = call.has_nested_gathers && call.tree->is_provisional};
+          .finality = call.tree ? call.tree->finality : VersionFinality::kFinal};
 }
 
 std::optional<CallTimes> GetCallTimes(const Call& call) {

@@ -75,9 +75,18 @@ CallAddress ReadCallAddress(const std::list<Service>& services, const RequestBod
   const VersionBinding binding = body.tree_version->GetBinding(
       ComputeServiceKey(body.service_owner_uid, AsText(body.service)));
   address.is_version_open = binding == VersionBinding::kNone;
+  if (address.is_version_open && has_versions) {
+    const bool has_unversioned_match = std::ranges::any_of(services, [&](const Service& service) {
+      return MatchService(service, address) != Match::kNone;
+    });
+    if (has_unversioned_match && body.forbids_partial_version) return address;
+    address.has_unversioned_match = has_unversioned_match;
+  }
   if (address.is_version_open ? has_versions : binding == VersionBinding::kVersioned) {
     address.version = body.tree_version->GetVersion();
     address.registration = RegistrationKind::kVersioned;
+  } else if (has_versions) {
+    address.registration = RegistrationKind::kUnversionedBesideVersions;
   }
   return address;
 }
@@ -105,6 +114,8 @@ Result<CallRoute> RouteCall(std::list<Service>& services, const CallAddress& add
     route.registration = RegistrationKind::kAny;
   } else if (best->declaration.options.version == kAnyVersion && address.version.empty()) {
     route.registration = RegistrationKind::kUnversioned;
+  } else if (address.has_unversioned_match) {
+    route.finality = VersionFinality::kPartial;
   }
   if (best_match == Match::kDeclaredShard) route.shard_id = address.shard_id;
   if (best_match != Match::kOnlyShard) return route;

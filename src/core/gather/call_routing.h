@@ -21,6 +21,8 @@ struct CallAddress {
   bool is_version_open = false;  // The tree has a version, and has not bound the service.
   // What `version` is to a lead that has not named it.
   RegistrationKind registration = RegistrationKind::kUnversioned;
+  // The host has chosen `version`, but could also answer without one, as other hosts may have to.
+  bool has_unversioned_match = false;
 };
 
 struct CallRoute {
@@ -29,6 +31,7 @@ struct CallRoute {
   // These two hold for the call from now on, in whichever queue it waits.
   std::string_view version;
   RegistrationKind registration = RegistrationKind::kUnversioned;
+  VersionFinality finality = VersionFinality::kFinal;
 };
 
 // `body` must hold the whole payload, which starts with the shard ids of a gather by host.

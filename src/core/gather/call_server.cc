@@ -16,13 +16,16 @@ void BindCallVersion(Call& call, const RequestBody& body, const CallRoute& route
   call.registration = route.registration;
   const bool is_beside_versions =
       route.registration == RegistrationKind::kUnversionedBesideVersions;
-  if (!body.tree_version && !is_beside_versions) return;
-  call.tree = std::make_shared<SharedTree>(SharedTree{body.tree_version.value_or(TreeVersion())});
-  if (is_beside_versions) call.tree->uses.PreferUnversioned();
+  if (!body.tree_version && !is_beside_versions && !body.forbids_partial_version) return;
+  TreeVersion tree = body.tree_version.value_or(TreeVersion());
+  if (is_beside_versions && tree.GetVersion().empty()) tree.PreferUnversioned();
   if (body.addressing == Addressing::kByHost && call.version != kAnyVersion) {
-    call.tree->uses.TryBind(ComputeServiceKey(body.service_owner_uid, AsText(body.service)),
-                            call.version);
+    tree.TryBind(ComputeServiceKey(body.service_owner_uid, AsText(body.service)), call.version);
   }
+  call.tree = std::make_shared<SharedTree>(
+      SharedTree{.uses = std::move(tree),
+                 .forbids_partial_version = body.forbids_partial_version,
+                 .finality = route.finality});
 }
 
 // The tree with which the handler must run again, if its gathers have needed another version than
@@ -32,7 +35,10 @@ std::optional<TreeVersion> FindRerunTree(const Call& call, const AnswerRequest& 
   if (const std::optional<std::string>& version = call.tree->better_version) {
     TreeVersion tree(*version);
     if (version->empty()) tree.ForbidChoice();
-    return tree;
+    for (const auto& [key, complete_versions] : call.tree->skipped_services) {
+      if (std::ranges::count(complete_versions, *version) == 0) tree.TryBind(key, "");
+    }
+    if (tree.TryMerge(call.tree->inherited_uses)) return tree;
   }
   // A nested gather on another node has run without the version that a local one has chosen.
   const bool has_missed_version = answer.remote_tree_version &&
@@ -406,7 +412,8 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
 }
 
 void CallServer::RunAgain(Call& call, TreeVersion tree) {
-  call.tree = std::make_shared<SharedTree>(SharedTree{std::move(tree)});
+  call.tree = std::make_shared<SharedTree>(SharedTree{
+      .uses = std::move(tree), .forbids_partial_version = call.tree->forbids_partial_version});
   ++services_.metrics.version_conflicts;
   SetState(call.state, CallState::kWaiting);
   call.call_id = ++last_call_id_;

@@ -16,6 +16,8 @@ constexpr uint8_t kMaxMixedReplyCount = 3;
 // The bounds on the tentative results that a gather holds back.
 constexpr Duration kMaxTentativeTime = 1s;
 constexpr uint64_t kMaxTentativeBytes = 16 << 20;
+// For how long a service gets no partial version after one has been overruled too late.
+constexpr Duration kPartialVersionBackoff = 15s;
 
 Duration GetCallTime(const ReplyFrame& frame) {
   return frame.queue_time_us * 1us + frame.handler_time_us * 1us;
@@ -87,6 +89,10 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
                history_->GetHandlerTime(), ack_delay_),
       cost_(request_, table_.GetSize()),
       timer_(services_.timers, [this] { HandleTimeout(); }) {
+  if (version_.GetSharedTree()->forbids_partial_version ||
+      services_.now < history_->GetPartialVersionTime()) {
+    writer_.ForbidPartialVersion();
+  }
   writer_.SetCost(cost_.Get());
   writer_.SetDelays(resources.model.delays, ack_delay_);
   resources.model.retry_budget.AddRequests(table_.GetSize());
@@ -293,6 +299,8 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
     return false;
   }
   if (*verdict == GatherVersion::Verdict::kAccept) return true;
+  if (version_.HasHadPartialVersion() && GetAge() > request_.timeout / 2)
+    history_->SetPartialVersionTime(services_.now + kPartialVersionBackoff);
   if (*verdict == GatherVersion::Verdict::kRestartGather) {
     DiscardTentativeReplies();
     return false;
@@ -309,7 +317,20 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
 
 Time Gather::GetCommitTime() const {
   if (phase_ == Phase::kEnded || delivered_bytes_ > kMaxTentativeBytes) return Time::min();
+  if (version_.HasHadPartialVersion()) return request_.deadline - request_.timeout / 4;
   return GetStartTime() + std::min(request_.timeout / 2, kMaxTentativeTime);
+}
+
+void Gather::EndTentativeReplies() {
+  // A shard that is still to reply may need another version.
+  if (version_.HasHadPartialVersion() && phase_ != Phase::kEnded &&
+      delivered_bytes_ > kMaxTentativeBytes) {
+    version_.GetSharedTree()->forbids_partial_version = true;
+    version_.DiscardReplies();
+  } else if (version_.CommitReplies()) {
+    return;
+  }
+  DiscardTentativeReplies();
 }
 
 void Gather::DiscardTentativeReplies() {
@@ -720,10 +741,7 @@ void Gather::SendInitialRequests() {
 bool Gather::Poll() {
   if (services_.now >= request_.deadline) Stop(MissReason::kDeadline);
   if (phase_ == Phase::kPlanning) SendInitialRequests();
-  if (version_.HasTentativeReplies() && services_.now >= GetCommitTime() &&
-      !version_.CommitReplies()) {
-    DiscardTentativeReplies();
-  }
+  if (version_.HasTentativeReplies() && services_.now >= GetCommitTime()) EndTentativeReplies();
   is_poll_due_ = false;
   UpdatePortNeed();
   UpdateBatch();

@@ -34,6 +34,8 @@ std::shared_ptr<SharedTree> GatherLayer::ShareTreeVersion(ClientId client, uint3
   }
   if (parent == nullptr || !peers_.HasCapability(parent->spec.lead, Capability::kDirectory))
     tree->uses.ForbidChoice();
+  if (parent != nullptr && !peers_.HasCapability(parent->spec.lead, Capability::kVersionFinality))
+    tree->forbids_partial_version = true;
   return tree;
 }
 

@@ -11,6 +11,7 @@ GatherVersion::GatherVersion(const GatherRequest& request, ServiceKey key,
       is_nested_(request.parent_call_id != 0),
       is_bound_(choice.is_bound),
       skips_versions_(choice.skips_versions),
+      could_use_version_(choice.could_use_version),
       can_hold_replies_(!request.is_restarted) {
   // A repetition would come to the same state by itself.
   if (!request.IsById() && GetTree().GetVersion().empty() && !request.is_restarted)
@@ -37,6 +38,11 @@ Result<bool> GatherVersion::MergeReply(const GatherRequest& request, HostId host
   }
   const std::string version(GetReplyVersion(request, frame.registration));
   if (version != kAnyVersion && !tree.TryBind(key_, version)) {
+    // The host also has a registration without a version.
+    if (frame.registration == RegistrationKind::kVersioned &&
+        frame.finality != VersionFinality::kFinal) {
+      return false;
+    }
     return MakeError(ErrorCode::kNotFound,
                      "host {} has answered with version {:?} of service {:?}, but the tree has "
                      "used that service with another",
@@ -54,22 +60,23 @@ Result<bool> GatherVersion::MergeReply(const GatherRequest& request, HostId host
   }
   if (frame.tree_version && !tree.TryMerge(*frame.tree_version)) return false;
   // The gathers below this one have had their choice. For those beside it, "" is now the version.
-  if (SkipsVersions(frame) && is_nested_ && tree.GetVersion().empty()) tree.ForbidChoice();
+  if (ForbidsVersions(frame, tree)) tree.ForbidChoice();
   return true;
 }
 
 Result<GatherVersion::Verdict> GatherVersion::AddReply(const GatherRequest& request, HostId host,
                                                        const ReplyFrame& frame,
                                                        bool reports_nested_gathers) {
-  const bool adds_uses =
-      !is_bound_ || SkipsVersions(frame) || frame.tree_version || !reports_nested_gathers;
+  const bool adds_uses = !is_bound_ || skips_versions_ ||
+                         frame.registration == RegistrationKind::kUnversionedBesideVersions ||
+                         frame.tree_version || !reports_nested_gathers;
   if (adds_uses) {
     TreeVersion tree = tentative_tree_ ? *tentative_tree_ : GetTree();
     const Result<bool> is_merged = MergeReply(request, host, frame, reports_nested_gathers, tree);
     if (is_merged != true && tentative_tree_) {
-      // A reply that had no choice takes precedence over those that had one.
+      // A reply that had less choice takes precedence.
       tree = GetTree();
-      if (!frame.is_version_provisional &&
+      if (frame.finality < tentative_finality_ &&
           MergeReply(request, host, frame, reports_nested_gathers, tree) == true) {
         tree_->uses = std::move(tree);
         tentative_tree_.reset();
@@ -81,13 +88,22 @@ Result<GatherVersion::Verdict> GatherVersion::AddReply(const GatherRequest& requ
     if (!*is_merged) return Verdict::kRepeatCall;
     const bool is_undecided =
         GetTree().GetVersion().empty() && GetTree().GetDefaultBinding() == VersionBinding::kNone;
-    if (tentative_tree_ || (frame.is_version_provisional && can_hold_replies_ && is_undecided)) {
+    const bool is_revocable = frame.finality == VersionFinality::kPartial
+                                  ? tree != GetTree()
+                                  : frame.finality == VersionFinality::kProvisional && is_undecided;
+    // Another gather of the call has taken a version since this one started.
+    if (SkipsVersions(frame) && !skips_versions_ && !GetTree().GetVersion().empty() &&
+        !frame.tree_version && !has_nested_uses_ && !tree_->forbids_partial_version) {
+      tree_->better_version = GetTree().GetVersion();
+    }
+    const VersionFinality own_finality = is_undecided && ForbidsVersions(frame, tree)
+                                             ? VersionFinality::kPartial
+                                             : VersionFinality::kFinal;
+    if (tentative_tree_ || (is_revocable && can_hold_replies_)) {
+      tentative_finality_ = std::max({tentative_finality_, frame.finality, own_finality});
       tentative_tree_ = std::make_unique<TreeVersion>(std::move(tree));
     } else {
-      // A gather by host has taken "" for lack of a version, and would follow one that its tree
-      // has.
-      tree_->is_provisional |=
-          is_undecided && !request.IsById() && SkipsVersions(frame) && tree.GetVersion().empty();
+      tree_->finality = std::max(tree_->finality, own_finality);
       tree_->uses = std::move(tree);
       is_bound_ |= request.served_version.has_value();
     }
@@ -102,12 +118,11 @@ bool GatherVersion::CommitReplies() {
   can_hold_replies_ = false;
   const std::unique_ptr<TreeVersion> tentative_tree = std::move(tentative_tree_);
   if (!tree_->uses.TryMerge(*tentative_tree)) return false;
-  tree_->is_provisional = true;
+  tree_->finality = std::max(tree_->finality, tentative_finality_);
   return true;
 }
 
 void GatherVersion::FillReport(const GatherRequest& request, GatherProgress& progress) {
-  can_hold_replies_ &= progress.results.empty();
   if (!request.reports_versions) {
     progress.forbids_repetition = has_nested_uses_ && !progress.results.empty();
     return;

@@ -1,8 +1,9 @@
 // What one gather binds in its tree and reports to its caller. Both come from the registrations
 // that answer; ChooseVersion only decides which are asked. See journal/tree-version.md.
 //
-// Replies whose version is provisional are tentative: the gather holds their results back, so that
-// it can start again if another shard needs another version.
+// Replies whose version is not final are tentative: the gather holds their results back, so that
+// it can start again if another shard needs another version. The caller's library drops the
+// results that it has already got, which have decided nothing.
 #pragma once
 
 #include "core/gather/version_chooser.h"
@@ -33,9 +34,14 @@ class GatherVersion {
   Result<Verdict> AddReply(const GatherRequest& request, HostId host, const ReplyFrame& frame,
                            bool reports_nested_gathers);
   [[nodiscard]] bool HasTentativeReplies() const { return tentative_tree_ != nullptr; }
+  // Whether any reply has been tentative with VersionFinality::kPartial.
+  [[nodiscard]] bool HasHadPartialVersion() const {
+    return tentative_finality_ == VersionFinality::kPartial;
+  }
   // Adds their uses to the tree, and allows no further ones. Returns false if another gather has
   // contradicted them meanwhile.
   bool CommitReplies();
+  void DiscardReplies() { tentative_tree_.reset(); }
   // Adds the versions to `progress`, unless the caller has them.
   void FillReport(const GatherRequest& request, GatherProgress& progress);
 
@@ -45,7 +51,12 @@ class GatherVersion {
                                                  RegistrationKind kind) const;
   // Whether the reply has no version, although neither the tree nor the service forbids one.
   [[nodiscard]] bool SkipsVersions(const ReplyFrame& frame) const {
-    return skips_versions_ || frame.registration == RegistrationKind::kUnversionedBesideVersions;
+    return could_use_version_ &&
+           (skips_versions_ || frame.registration == RegistrationKind::kUnversionedBesideVersions);
+  }
+  // Whether the reply makes "" the version of the gathers beside this one.
+  [[nodiscard]] bool ForbidsVersions(const ReplyFrame& frame, const TreeVersion& tree) const {
+    return SkipsVersions(frame) && tree.GetVersion().empty() && !tree_->forbids_partial_version;
   }
   // Adds the uses of a reply to `tree`. Returns false if its nested gathers contradict that.
   Result<bool> MergeReply(const GatherRequest& request, HostId host, const ReplyFrame& frame,
@@ -53,11 +64,13 @@ class GatherVersion {
 
   std::shared_ptr<SharedTree> tree_;
   std::unique_ptr<TreeVersion> tentative_tree_;
+  VersionFinality tentative_finality_ = VersionFinality::kFinal;  // The highest of those replies.
   ServiceKey key_;
   bool is_nested_;
-  bool is_bound_;          // The tree has the binding that every reply would add.
-  bool skips_versions_;    // See VersionChoice.
-  bool can_hold_replies_;  // The caller has no result, and the gather has not started again.
+  bool is_bound_;        // The tree has the binding that every reply would add.
+  bool skips_versions_;  // See VersionChoice, also for the next.
+  bool could_use_version_;
+  bool can_hold_replies_;  // The gather has neither committed replies nor started again.
   bool has_unversioned_reply_ = false;
   bool has_versioned_reply_ = false;  // Or one of kAnyVersion.
   bool has_nested_uses_ = false;

@@ -11,20 +11,12 @@
 
 #include <deque>
 
+#include "base/service_key.h"
 #include "core/gather/gather_tuning.h"
 #include "core/outlier_report.h"
 #include "core/peer/peers.h"
 
 namespace coflow {
-
-// A hash of a service's owner and name.
-using ServiceKey = uint64_t;
-
-inline ServiceKey ComputeServiceKey(uint32_t owner_uid, std::string_view name,
-                                    std::string_view version = {}) {
-  return ComputeChecksum(AsBytes(name)) + owner_uid +
-         (version.empty() ? 0 : ComputeChecksum(AsBytes(version)));
-}
 
 // A host, or one service on it.
 struct OutlierKey {

@@ -22,7 +22,7 @@ constexpr Duration kDownloadTimeout = 2s;
 constexpr double kRelayQuotaShare = 0.25;
 
 size_t GetNameSize(const RequestBody& body) {
-  return body.service.size() +
+  return body.service.size() + (body.forbids_partial_version ? 3 : 0) +
          (body.addressing == Addressing::kByHost ? 0 : 4 + body.version.size());
 }
 

@@ -38,6 +38,11 @@ class RequestWriter {
   bool ClearHedge() { return std::exchange(is_hedge_, false); }
   // Later requests carry all that the tree has bound.
   void RecordVersionConflict() { has_version_conflict_ = true; }
+  // Call before the first request; see SharedTree.
+  void ForbidPartialVersion() {
+    body_.forbids_partial_version = true;
+    UpdateMaxTargetCount();
+  }
   void SendStatus(std::span<const CallTarget> targets, Status status);
   // `rival_time` is that of the handler that has answered the shard, or 0.
   void SendCancellation(CallTarget target, Duration rival_time, Duration silence);

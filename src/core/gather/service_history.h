@@ -72,8 +72,12 @@ class ServiceHistory {
   LatencyEstimator& GetArrivalDelay() { return arrival_delay_; }
   QueueTimeAverage& GetQueueTime() { return queue_time_; }
   FailoverBudget& GetFailoverBudget() { return failover_budget_; }
+  // Before this time, its calls may not choose a version with VersionFinality::kPartial.
+  [[nodiscard]] Time GetPartialVersionTime() const { return partial_version_time_; }
+  void SetPartialVersionTime(Time time) { partial_version_time_ = time; }
 
  private:
+  Time partial_version_time_ = Time::min();
   QueueTimeAverage queue_time_;
   FailoverBudget failover_budget_;
   LatencyEstimator handler_time_;

@@ -50,12 +50,13 @@ Result<GatherVersion> ShardResolver::Resolve(GatherRequest& request,
 ReplicaList ShardResolver::FindReplicas(const GatherRequest& request, size_t shard_index) {
   const ServiceEntry* service =
       directory_.FindService(request.service_owner_uid.value_or(0), request.service);
-  return VersionReplicas(service, request.served_version.value_or(""))
+  return VersionReplicas(services_.published_hosts, service, request.served_version.value_or(""))
       .FindHosts(request.shard_ids[shard_index]);
 }
 
 void ShardResolver::ListReplicas(const ServiceEntry* service, GatherRequest& request) {
-  const VersionReplicas replicas(service, request.served_version.value_or(""));
+  const VersionReplicas replicas(services_.published_hosts, service,
+                                 request.served_version.value_or(""));
   std::ranges::sort(request.preferred_hosts);
   request.shards.reserve(request.shard_ids.size());
   for (const uint64_t id : request.shard_ids) {

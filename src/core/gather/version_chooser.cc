@@ -76,9 +76,22 @@ std::optional<std::string> FindRequiredVersion(const Directory& directory,
   return may_draw ? std::nullopt : std::optional<std::string>("");
 }
 
-bool HasAnyReplica(const ServiceEntry* service, std::string_view version,
-                   const GatherRequest& request) {
-  const VersionReplicas replicas(service, version);
+// A version with fewer shards than the unversioned registrations is still being deployed.
+std::vector<std::string> ListCompleteVersions(const PublishedHosts& hosts,
+                                              const Directory& directory,
+                                              const ServiceEntry& service) {
+  const size_t shard_count = VersionReplicas(hosts, &service, "").CountShards();
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : service.versions) {
+    if (IsNamedVersion(name) && HasUnsuspectedHost(directory, entry) &&
+        VersionReplicas(hosts, &service, name).CountShards() >= shard_count) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+bool HasAnyReplica(const VersionReplicas& replicas, const GatherRequest& request) {
   return !request.IsById() || std::ranges::any_of(request.shard_ids, [&](uint64_t id) {
     return !replicas.FindHosts(id).empty();
   });
@@ -106,17 +119,20 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
   }
   std::optional<std::string> version = request.served_version;
   if (!version) version = FindRequiredVersion(directory, service, key, request, tree, has_versions);
-  bool is_provisional = false;
+  const auto make_draw = [&] {
+    return VersionDraw(services, directory, selector, *service, request,
+                       /*admits_narrower_versions=*/!shared_tree.forbids_partial_version);
+  };
+  VersionFinality finality = VersionFinality::kFinal;
   if (!version) {
     if (!request.IsById()) return VersionChoice{};
     VersionDraw::Outcome outcome{service->versions.begin()->first};
-    if (service->versions.size() > 1)
-      outcome = VersionDraw(services, directory, selector, *service, request).Draw();
+    if (service->versions.size() > 1) outcome = make_draw().Draw();
     version = std::move(outcome.version);
-    is_provisional = outcome.is_provisional && has_versions;
+    if (has_versions) finality = outcome.finality;
   } else if (request.IsById() && !request.served_version) {
     if (service != nullptr && shared_tree.drawn_service == key) {
-      const VersionDraw draw(services, directory, selector, *service, request);
+      const VersionDraw draw = make_draw();
       std::string drawn = draw.Draw().version;
       if (drawn != kAnyVersion && draw.GetReachableCount(drawn) > draw.GetReachableCount(*version))
         shared_tree.better_version = std::move(drawn);
@@ -125,16 +141,37 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
       if (request.version || !version->empty())
         return MakeUnknownVersionError(service, request, *version, tree);
     } else if (!service->versions.contains(*version)) {
-      if (!service->versions.contains(kAnyVersion))
+      if (!service->versions.contains(kAnyVersion)) {
+        // The earlier gathers of the call did not have to choose "".
+        if (!request.version && tree.GetVersion().empty() &&
+            shared_tree.finality != VersionFinality::kFinal) {
+          shared_tree.better_version = make_draw().Draw().version;
+        }
         return MakeUnknownVersionError(service, request, *version, tree);
+      }
       version = kAnyVersion;
     }
   }
   if (*version == kAnyVersion) return VersionChoice{.version = version, .is_bound = true};
   VersionChoice choice{
       .version = version,
-      .is_bound = HasAnyReplica(service, *version, request),
+      .is_bound =
+          HasAnyReplica(VersionReplicas(services.published_hosts, service, *version), request),
       .skips_versions = has_versions && version->empty() && tree.GetVersion().empty()};
+  const bool is_nested = request.parent_call_id != 0;
+  choice.could_use_version = is_nested && version->empty() && tree.GetVersion().empty() &&
+                             shared_tree.inherited_uses.GetBinding(key) == VersionBinding::kNone &&
+                             tree.GetDefaultBinding() == VersionBinding::kNone;
+  if (is_nested && choice.skips_versions) {
+    std::vector<std::string> names =
+        ListCompleteVersions(services.published_hosts, directory, *service);
+    choice.could_use_version &= !names.empty();
+    auto& skipped = shared_tree.skipped_services;
+    if (skipped.size() < TreeVersion::kMaxServiceCount &&
+        std::ranges::count(skipped, key, &SharedTree::SkippedService::key) == 0) {
+      skipped.push_back({key, std::move(names)});
+    }
+  }
   TreeVersion bound = tree;
   if (!bound.TryBind(key, *version)) {
     return MakeError(ErrorCode::kConflict,
@@ -148,8 +185,8 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
   if (choice.skips_versions) bound.PreferUnversioned();
   if (!choice.is_bound) return choice;
   tree = std::move(bound);
-  if (is_provisional) {
-    shared_tree.is_provisional = true;
+  if (finality != VersionFinality::kFinal) {
+    shared_tree.finality = std::max(shared_tree.finality, finality);
     shared_tree.drawn_service = key;
   }
   return choice;

@@ -12,6 +12,9 @@ struct VersionChoice {
   std::optional<std::string> version;
   bool is_bound = false;        // The tree has recorded it. Otherwise the first reply does that.
   bool skips_versions = false;  // It is "" in a tree without a version, but the service has some.
+  // It is "" for a nested gather, although nothing forbids a version of the service, and the
+  // directory does not show that each of them lacks shards.
+  bool could_use_version = false;
 };
 
 // The version is the caller's, the one to which `tree` binds the service, or else a drawn one. It

@@ -47,15 +47,25 @@ bool HasUnsuspectedHost(const Directory& directory, const VersionEntry& version)
   });
 }
 
-VersionReplicas::VersionReplicas(const ServiceEntry* service, std::string_view version)
-    : own_(version == kAnyVersion ? nullptr : FindVersionEntry(service, version)),
-      any_(FindVersionEntry(service, kAnyVersion)) {}
+VersionReplicas::VersionReplicas(const PublishedHosts& hosts, const ServiceEntry* service,
+                                 std::string_view version)
+    : hosts_(hosts),
+      own_(FindVersionEntry(service, version)),
+      any_(version == kAnyVersion ? nullptr : FindVersionEntry(service, kAnyVersion)) {}
+
+bool VersionReplicas::MatchesAnyVersion(HostId host) const {
+  const PublishedHost* published = hosts_.Find(host);
+  return published != nullptr && published->matches_any_version;
+}
 
 ReplicaList VersionReplicas::FindHosts(uint64_t shard_id) const {
   const std::span<const HostId> own_hosts = FindShardHosts(own_, shard_id);
   if (any_ == nullptr) return {own_hosts.begin(), own_hosts.end()};
+  ReplicaList any_hosts;
+  std::ranges::copy_if(FindShardHosts(any_, shard_id), std::back_inserter(any_hosts),
+                       [this](HostId host) { return MatchesAnyVersion(host); });
   ReplicaList hosts;
-  std::ranges::set_union(own_hosts, FindShardHosts(any_, shard_id), std::back_inserter(hosts));
+  std::ranges::set_union(own_hosts, any_hosts, std::back_inserter(hosts));
   return hosts;
 }
 
@@ -63,13 +73,13 @@ size_t VersionReplicas::CountShards() const {
   const size_t own_count = own_ == nullptr ? 0 : own_->replicas.size();
   if (any_ == nullptr) return own_count;
   return own_count + std::ranges::count_if(any_->replicas, [this](const auto& entry) {
-           return FindShardHosts(own_, entry.first).empty();
+           return FindShardHosts(own_, entry.first).empty() && !FindHosts(entry.first).empty();
          });
 }
 
 VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
                          ReplicaSelector& selector, const ServiceEntry& service,
-                         const GatherRequest& request)
+                         const GatherRequest& request, bool admits_narrower_versions)
     : services_(services), request_(request) {
   std::vector<uint64_t> ids = request.shard_ids;
   std::ranges::sort(ids);
@@ -81,7 +91,7 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
     return selector.LacksHandshake(host) && !directory.IsSuspected(host);
   };
   for (const auto& [name, version] : service.versions) {
-    const VersionReplicas replicas(&service, name);
+    const VersionReplicas replicas(services.published_hosts, &service, name);
     Coverage coverage{.has_weight = version.weight_sum > 0};
     // The replicas of kAnyVersion must not make up a version whose own hosts are gone.
     const bool is_running = HasUnsuspectedHost(directory, version);
@@ -103,14 +113,14 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
   }
   if (!request.shedding_rank) return;
   AddSiblingCoverage((request.sibling_count - 1) * ids.size());
-  AdmitNarrowerVersions();
+  if (admits_narrower_versions) AdmitNarrowerVersions();
 }
 
 // The siblings of a nested gather need other shards of the same version: about as many as this one
 // each, and from the same range of ids. A version that no running host serves has none for them.
 void VersionDraw::AddSiblingCoverage(size_t sibling_shard_count) {
   const VersionEntry& best = *FindBest().entry;
-  for (auto& [name, entry, coverage] : candidates_) {
+  for (auto& [name, entry, coverage, is_narrower] : candidates_) {
     if (coverage.served_count > 0 ? coverage.reachable_count == 0 : !HaveCommonShard(best, *entry))
       continue;
     coverage.tree_count +=
@@ -124,7 +134,7 @@ void VersionDraw::AddSiblingCoverage(size_t sibling_shard_count) {
 // GatherVersion.
 void VersionDraw::AdmitNarrowerVersions() {
   const Candidate best = FindBest();
-  for (auto& [name, entry, coverage] : candidates_) {
+  for (auto& [name, entry, coverage, is_narrower] : candidates_) {
     const bool is_established = GetDrawWeight(*entry) > GetDrawWeight(*best.entry) ||
                                 (entry->last_new_shard_time < best.entry->last_new_shard_time &&
                                  coverage.tree_count == best.coverage.tree_count);
@@ -138,6 +148,7 @@ void VersionDraw::AdmitNarrowerVersions() {
     const bool is_propagated = coverage.is_propagated;
     coverage = best.coverage;
     coverage.is_propagated = is_propagated;
+    is_narrower = true;
   }
 }
 
@@ -152,7 +163,7 @@ VersionDraw::Outcome VersionDraw::Draw() const {
   double total_weight = 0;
   size_t weighted_count = 0;
   size_t suitable_count = 0;
-  for (const auto& [name, entry, coverage] : candidates_) {
+  for (const auto& [name, entry, coverage, is_narrower] : candidates_) {
     if (coverage == best) total_weight += GetDrawWeight(*entry);
     if (coverage.has_weight != best.has_weight) continue;
     ++weighted_count;
@@ -165,8 +176,9 @@ VersionDraw::Outcome VersionDraw::Draw() const {
     drawn = &candidate;
     position -= GetDrawWeight(*candidate.entry);
   }
-  const bool is_narrower = drawn->entry->replicas.size() < best.total_count;
-  return {*drawn->name, suitable_count > 1 && (is_narrower || suitable_count == weighted_count)};
+  if (drawn->is_narrower) return {*drawn->name, VersionFinality::kPartial};
+  const bool is_provisional = suitable_count > 1 && suitable_count == weighted_count;
+  return {*drawn->name, is_provisional ? VersionFinality::kProvisional : VersionFinality::kFinal};
 }
 
 }  // namespace coflow

@@ -8,17 +8,22 @@ namespace coflow {
 
 bool HasUnsuspectedHost(const Directory& directory, const VersionEntry& version);
 
-// The registrations that answer for one version: its own, and those of kAnyVersion.
+// The registrations that answer for one version: its own, and those of kAnyVersion on the
+// hosts that match them with it.
 class VersionReplicas {
  public:
   // `service` may be null.
-  VersionReplicas(const ServiceEntry* service, std::string_view version);
+  VersionReplicas(const PublishedHosts& hosts, const ServiceEntry* service,
+                  std::string_view version);
 
   // Sorted, and possibly more than kMaxReplicaCount.
   [[nodiscard]] ReplicaList FindHosts(uint64_t shard_id) const;
   [[nodiscard]] size_t CountShards() const;
 
  private:
+  [[nodiscard]] bool MatchesAnyVersion(HostId host) const;
+
+  const PublishedHosts& hosts_;
   const VersionEntry* own_ = nullptr;
   const VersionEntry* any_ = nullptr;
 };
@@ -28,12 +33,12 @@ class VersionDraw {
  public:
   struct Outcome {
     std::string version;
-    // A sibling may overrule it: each other version suits the gather too, or it is a narrower one.
-    bool is_provisional = false;
+    VersionFinality finality = VersionFinality::kFinal;
   };
 
   VersionDraw(NodeServices& services, const Directory& directory, ReplicaSelector& selector,
-              const ServiceEntry& service, const GatherRequest& request);
+              const ServiceEntry& service, const GatherRequest& request,
+              bool admits_narrower_versions);
 
   [[nodiscard]] Outcome Draw() const;
   // The distinct shards of the gather that `version` has on hosts that respond.
@@ -60,6 +65,7 @@ class VersionDraw {
     const std::string* name = nullptr;
     const VersionEntry* entry = nullptr;
     Coverage coverage;
+    bool is_narrower = false;  // See AdmitNarrowerVersions.
   };
 
   [[nodiscard]] const Candidate& FindBest() const {

@@ -1,0 +1,180 @@
+// Queries keep their shards while a version is being deployed, and beside hosts of 0.7.0.
+#include "core/gather/version_draw.h"
+#include "gather/version_fixture.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+
+class VersionDeploymentTest : public VersionTest {
+ protected:
+  using Versions = std::vector<std::string>;
+
+  // Only a canary has shard 4, which the second aggregator needs. It replies last.
+  Process& StartWiderCanary() {
+    StartLeaf(kLeafHost, {.shard_ids = ListIds(0, 4), .version = "v1"});
+    StartLeaf(kLeafHost, {.shard_ids = ListIds(0, 2), .version = "v2", .weight = 1});
+    Process& slow_leaf =
+        StartLeaf(kOtherLeafHost, {.shard_ids = ListIds(2, 5), .version = "v2", .weight = 1});
+    slow_leaf.handler_time = 5ms;
+    StartAggregators();
+    list_steps = [](uint64_t partition) {
+      return std::vector<Step>{
+          {MakeServiceRequest(kTestService, partition == 0 ? ListIds(0, 2) : ListIds(2, 5))}};
+    };
+    return slow_leaf;
+  }
+  // "documents" has "" and a version for `shard_ids`, and "search" has only "v1".
+  void StartFirstCanary(std::vector<uint64_t> shard_ids, std::string version, uint32_t weight) {
+    StartLeaf(kLeafHost, {.shard_ids = {0, 1}}, kDocuments);
+    StartLeaf(kLeafHost,
+              {.shard_ids = std::move(shard_ids), .version = std::move(version), .weight = weight},
+              kDocuments);
+    StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+    StartAggregators();
+    list_steps = [](uint64_t partition) {
+      return std::vector<Step>{{MakeServiceRequest(kDocuments, {partition})},
+                               {MakeServiceRequest(kTestService, {partition})}};
+    };
+  }
+  void ExpectTwoPhases(GatherRequest request, const Versions& expected_versions) {
+    const QueryResult first = RunQuery(request);
+    EXPECT_THAT(first.versions, testing::UnorderedElementsAreArray(expected_versions));
+    EXPECT_EQ(first.reported_version, "v1");
+    request.version = first.reported_version;
+    EXPECT_THAT(RunQuery(request).versions, testing::UnorderedElementsAreArray(expected_versions));
+  }
+};
+
+// K1960.
+TEST_F(VersionDeploymentTest, ALaterPhaseByHostReachesAggregatorsOfAnyVersion) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartAggregators();
+  GatherRequest request = AddressByHost(MakeServiceRequest("aggregate", {0, 1}));
+  request.shards = {{1}, {2}};
+  for (int round = 0; round < 3; ++round) ExpectTwoPhases(request, {"v1", "v1"});
+}
+
+// K1967.
+TEST_F(VersionDeploymentTest, AggregatorsWithAndWithoutAVersionReportNoAlias) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartAggregators("");
+  StartAggregators("v1");
+  for (int round = 0; round < 10; ++round)
+    ExpectTwoPhases(MakeServiceRequest("aggregate", {0, 1}), {"v1", "v1"});
+}
+
+// K1961.
+TEST_F(VersionDeploymentTest, ASiblingOverrulesANarrowerVersionAfterTheCallerHasAResult) {
+  StartWiderCanary();
+  StartLeaf(kRemoteHost, {.shard_ids = {2}, .version = kAnyVersion}, "aggregate");
+  EXPECT_THAT(RunQuery(MakeServiceRequest("aggregate", {0, 1, 2})).versions,
+              testing::UnorderedElementsAre(kAnyVersion, "v2", "v2", "v2", "v2", "v2"));
+}
+
+// K1961.
+TEST_F(VersionDeploymentTest, ASlowSiblingOverrulesANarrowerVersion) {
+  Process& slow_leaf = StartWiderCanary();
+  GatherRequest request = MakeServiceRequest("aggregate", {0, 1});
+  request.timeout = 5s;
+  slow_leaf.handler_time = 1200ms;
+  EXPECT_EQ(RunQuery(request).versions, Versions(5, "v2"));
+  // There is no time for a second run, so the next queries avoid the need for one.
+  slow_leaf.handler_time = 3s;
+  RunQuery(request);
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(RunQuery(request).versions, Versions(5, "v2"));
+}
+
+// K1962.
+TEST(VersionReplicasTest, AnyVersionOnAnEarlierReleaseIsNoReplicaOfOtherVersions) {
+  PublishedHosts hosts;
+  hosts.Set(1, {.matches_any_version = false});
+  hosts.Set(2, {.matches_any_version = true});
+  ServiceEntry service;
+  service.versions[kAnyVersion].replicas = {{0, {1}}, {1, {1, 2}}};
+  const VersionReplicas named(hosts, &service, "v1");
+  EXPECT_THAT(named.FindHosts(1), ElementsAre(2));
+  EXPECT_EQ(named.CountShards(), 1);
+  EXPECT_THAT(VersionReplicas(hosts, &service, kAnyVersion).FindHosts(1), ElementsAre(1, 2));
+}
+
+// K1963.
+TEST_F(VersionDeploymentTest, TheFirstVersionOfAServiceIsUsedIfAnotherServiceNeedsIt) {
+  for (const uint32_t weight : {0, 5}) {
+    SetUp();
+    StartFirstCanary({0, 1}, "v1", weight);
+    for (int round = 0; round < 5; ++round)
+      ExpectTwoPhases(MakeServiceRequest("aggregate", {0, 1}), Versions(4, "v1"));
+    // Only the aggregator that replies last calls "search".
+    list_steps = [](uint64_t partition) {
+      std::vector<Step> steps{{MakeServiceRequest(kDocuments, {partition})}};
+      if (partition == 1) steps.push_back({MakeServiceRequest(kTestService, {partition})});
+      return steps;
+    };
+    EXPECT_EQ(RunTree().versions, Versions(3, "v1"));
+  }
+}
+
+// K1963.
+TEST_F(VersionDeploymentTest, AServiceStaysUnversionedUntilItHasTheTreesVersionForEveryShard) {
+  StartFirstCanary({0}, "v1", 5);
+  ExpectTwoPhases(MakeServiceRequest("aggregate", {0, 1}), {"", "v1", "", "v1"});
+  SetUp();
+  StartFirstCanary({0, 1}, "other", 0);
+  EXPECT_THAT(RunTree().versions, ElementsAre("", "v1", "", "v1"));
+}
+
+// K1964.
+TEST_F(VersionDeploymentTest, AGatherByHostUsesNoVersionUntilEachOfItsHostsHasIt) {
+  for (const bool is_versioned_reply_first : {true, false}) {
+    SetUp();
+    StartLeaf(kLeafHost, {});
+    Process& versioned = StartLeaf(kLeafHost, {.version = "v1"});
+    Process& unversioned = StartLeaf(kOtherLeafHost, {});
+    (is_versioned_reply_first ? unversioned : versioned).handler_time = 5ms;
+    StartAggregators("v1");
+    for (const bool is_one_gather : {true, false}) {
+      list_steps = [is_one_gather](uint64_t partition) {
+        GatherRequest request = AddressByHost(MakeServiceRequest(kTestService, {0, 1}),
+                                              partition == 0 ? kLeafHost : kOtherLeafHost);
+        if (is_one_gather) request.shards = {{kLeafHost}, {kOtherLeafHost}};
+        return std::vector<Step>{{request}};
+      };
+      EXPECT_EQ(RunTree().versions, Versions(4, ""));
+    }
+    StartLeaf(kOtherLeafHost, {.version = "v1"});
+    EXPECT_EQ(RunTree().versions, Versions(4, "v1"));
+  }
+}
+
+// K1969.
+TEST_F(VersionDeploymentTest, AGatherByHostFollowsTheVersionThatAConcurrentGatherDraws) {
+  for (const char* version : {"", "v1"}) {
+    StartLeaf(kLeafHost, {.version = version}, kDocuments).handler_time = 1ms;
+    StartLeaf(kLeafHost, {.shard_ids = {0}, .version = version});
+  }
+  Process& aggregator = *StartAggregators().front();
+  aggregator.handler = [&](const ServiceCall& call) {
+    const auto texts = std::make_shared<Versions>();
+    for (GatherRequest request : {AddressByHost(MakeServiceRequest(kDocuments, {0})),
+                                  MakeServiceRequest(kTestService, {0})}) {
+      SimulatedHost& host = cluster->GetHost(aggregator.host);
+      request.deadline = host.GetLocalTime() + request.timeout;
+      InheritPriority(call, request);
+      host.Submit(request, [&, texts, call](const NodeReply& reply) {
+        for (const ShardResult& result : std::get<GatherProgress>(reply).results) {
+          texts->push_back(GetText(result));
+          if (texts->size() == 2) SendAnswer(aggregator, call, texts->front() + texts->back());
+        }
+      });
+    }
+  };
+  for (int round = 0; round < 20; ++round) {
+    const QueryResult result = RunQuery(MakeServiceRequest("aggregate", {0}));
+    EXPECT_EQ(result.versions, Versions(2, result.reported_version));
+  }
+}
+
+}  // namespace
+}  // namespace coflow
