@@ -1,0 +1,14 @@
+# K1980: A large call to a paused gRPC server fails after 8 s
+
+Status: open
+Severity: failed queries
+
+**Found by** the independent, model-run test of the fixes for the connectors.
+
+**Symptom.** N4 and N6. A stock gRPC server was paused for 12 s. A call of 900 KB with a timeout of 40 s failed after 8.4 s with `UNAVAILABLE`,
+"the connection to the server has ended". A call of 1 KB succeeds after the pause, and so does the large one with 0.7.0.
+
+**Cause.** The fix of K1835 sets `TCP_USER_TIMEOUT` to 8 s in `ConnectTcpSocket`, and assumes that the kernel of a hung server keeps the connection alive.
+Linux also applies that timeout to a zero window, even if every probe is acknowledged. A request above the server's socket buffer causes one.
+
+**Tests.** Script: `connectors/grpc_paused_server_fails_large_call`.
