@@ -46,7 +46,7 @@ That alone gave every query to a canary with one more shard (U34), and a sibling
 | **A reply says that its draw is provisional, and the lead holds it until its siblings agree** | Chosen, and the only one built |
 
 A reply that some version would not suit overrides the provisional ones, and the gather starts again, once. At first any reply with two suitable versions was provisional, which lost shards to a third in 2 of 5,000 seeds. A handler whose second gather needs the other version runs again likewise.
-The costs, only while a service has several versions with a weight: replies of aggregators reach the caller together, at the latest after half of the timeout or 1 s, and a sibling that is later still must follow the others.
+The costs, only while a service has several versions with a weight: replies of aggregators reach the caller together, at the latest after twice the time of the first or 20 ms more, and a sibling that is later still must follow the others.
 While the drawn version lacks a shard, its share of the queries runs twice. A version with fewer shards takes part only if it has the higher weight, or is older and fits the estimated demand, so that a half-deployed canary costs nothing.
 
 ## Services without versions
@@ -113,7 +113,7 @@ The costs: for 15 s after a service gains or loses its tree's version, queries r
 ## Partial choices
 
 The independent test then lost queries that 0.7.0 completes (K1961, K1963, K1964). In each, one branch had chosen what another could not follow: a narrower version, `""` for all services, or a version that only its own hosts have.
-A reply now marks such a choice as *partial*, and any less partial reply overrules it.
+A reply now says how final its choice is, and a more final one overrules it.
 
 | Option | Why not |
 |---|---|
@@ -123,6 +123,14 @@ A reply now marks such a choice as *partial*, and any less partial reply overrul
 
 A lead sets the flag below a lead of 0.7.0, after 16 MiB of held replies, and for 15 s after a conflict in the second half of a timeout. The tree then chooses as 0.7.0 does.
 
+Holding replies for a share of the timeout gave nothing to a caller that stops at an earlier deadline of its own, so the wait now follows the first reply. What happens at its end depends on the choice:
+
+| Choice | While a sibling has not replied | Why |
+|---|---|---|
+| Another version would do, or `""` | The replies are released | Few siblings are unable to follow |
+| A narrower version | The gather starts again with the flag. Past a quarter of the timeout, it waits as in the next row | The widest version is always right. The cost is a second run, and that the canary gets these queries |
+| A host's own version | It waits for three quarters of the timeout | With the flag, one slow host would bring K1763 back |
+
 ## Members of 0.6.0
 
 Nothing in a reply of 0.6.0 tells a leaf from an aggregator, and its requests do not name their root. So each counts as an unversioned use of all services (K1641), which keeps a leaf of 0.6.0 out of a versioned tree.
@@ -131,6 +139,8 @@ A registration does not show its library's release, but a nested gather does. So
 ## What remains
 
 - A sibling that overrules a partial choice after half of the timeout makes one query in 15 s miss.
+- A sibling that needs a version fails if it is later than the wait for a reply that has chosen `""`, or a version that a dead host had (U35).
+- A caller that stops early gets no replies that are still held: briefly, or in the last row above for most of the timeout.
 - A relay of 0.7.0 drops the flag that forbids partial choices, which matters in a tree of three tiers under a root of 0.7.0.
 - A later phase is not checked if it uses another client, starts over 15 s later, or concerns a service that a tree of more than 16 has not listed.
 - A library of 0.6.0 that nests across nodes can still mix, if the other node runs 0.6.0 or neither its directory nor the answering host knows of the first version yet.

@@ -16,6 +16,6 @@ tolerates absent shards completes without it. It takes one of three triggers, an
 even one that has used no version. The root then repeats the call of the aggregator that had no choice, with the version that lacks its shard.
 
 **Fix.** A gather starts again even if its caller has results, whose duplicates the library drops. No narrower version is drawn below a lead without `Capability::kVersionFinality`.
-The replies of a narrower version are held for three quarters of the timeout; see [the design](../tree-version.md#partial-choices), also for what remains.
+If a sibling is slow, the gather starts again with the widest version; see [the design](../tree-version.md#partial-choices), also for what remains.
 
 **Tests.** `VersionDeploymentTest.*OverrulesANarrowerVersion*`. Script: `operations/narrower_version_makes_served_shard_absent`, also with `--trigger old_root` and `--trigger slow_sibling`.

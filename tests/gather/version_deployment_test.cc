@@ -12,8 +12,9 @@ class VersionDeploymentTest : public VersionTest {
   using Versions = std::vector<std::string>;
 
   // Only a canary has shard 4, which the second aggregator needs. It replies last.
-  Process& StartWiderCanary() {
-    StartLeaf(kLeafHost, {.shard_ids = ListIds(0, 4), .version = "v1"});
+  Process& StartWiderCanary(Duration narrower_handler_time = {}) {
+    StartLeaf(kLeafHost, {.shard_ids = ListIds(0, 4), .version = "v1"}).handler_time =
+        narrower_handler_time;
     StartLeaf(kLeafHost, {.shard_ids = ListIds(0, 2), .version = "v2", .weight = 1});
     Process& slow_leaf =
         StartLeaf(kOtherLeafHost, {.shard_ids = ListIds(2, 5), .version = "v2", .weight = 1});
@@ -78,12 +79,39 @@ TEST_F(VersionDeploymentTest, ASlowSiblingOverrulesANarrowerVersion) {
   Process& slow_leaf = StartWiderCanary();
   GatherRequest request = MakeServiceRequest("aggregate", {0, 1});
   request.timeout = 5s;
-  slow_leaf.handler_time = 1200ms;
-  EXPECT_EQ(RunQuery(request).versions, Versions(5, "v2"));
-  // There is no time for a second run, so the next queries avoid the need for one.
-  slow_leaf.handler_time = 3s;
-  RunQuery(request);
-  for (int round = 0; round < 3; ++round) EXPECT_EQ(RunQuery(request).versions, Versions(5, "v2"));
+  for (const Duration handler_time : {1200ms, 4000ms}) {
+    slow_leaf.handler_time = handler_time;
+    EXPECT_EQ(RunQuery(request).versions, Versions(5, "v2"));
+  }
+}
+
+TEST_F(VersionDeploymentTest, ANarrowerVersionIsAvoidedOnceASecondRunHasTakenTooLong) {
+  StartWiderCanary(2s).handler_time = 3s;
+  GatherRequest request = MakeServiceRequest("aggregate", {0, 1});
+  request.timeout = 5s;
+  int miss_count = 0;
+  for (int round = 0; round < 5; ++round)
+    miss_count += RunQuery(request).versions == Versions(5, "v2") ? 0 : 1;
+  EXPECT_LE(miss_count, 1);
+}
+
+TEST_F(VersionDeploymentTest, ACallerGetsTheEarlyRepliesLongBeforeItsDeadline) {
+  for (const std::string first_version : {"", "v1"}) {
+    for (const uint64_t canary_shard_count : {2, 3}) {
+      SetUp();
+      StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = first_version});
+      StartLeaf(kLeafHost,
+                {.shard_ids = ListIds(0, canary_shard_count), .version = "v2", .weight = 1});
+      StartAggregators();
+      cluster->GetHost(2).Pause();
+      GatherRequest request = MakeServiceRequest("aggregate", {0, 1});
+      request.timeout = 5s;
+      Observation& seen = Launch(request);
+      cluster->RunFor(50ms);
+      EXPECT_TRUE(seen.results.contains(0));
+      Finish(seen);
+    }
+  }
 }
 
 // K1962.

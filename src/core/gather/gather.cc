@@ -13,8 +13,9 @@ namespace coflow {
 namespace {
 
 constexpr uint8_t kMaxMixedReplyCount = 3;
-// The bounds on the tentative results that a gather holds back.
-constexpr Duration kMaxTentativeTime = 1s;
+// The bounds on the tentative results that a gather holds back. A caller may stop long before its
+// deadline, so they wait only as long as the first has taken, or for kMinTentativeTime.
+constexpr Duration kMinTentativeTime = 20ms;
 constexpr uint64_t kMaxTentativeBytes = 16 << 20;
 // For how long a service gets no partial version after one has been overruled too late.
 constexpr Duration kPartialVersionBackoff = 15s;
@@ -298,8 +299,13 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
         peer, {GetKey(), shard.index, CallProgress::kFailed, error.code, AsBytes(error.message)});
     return false;
   }
+  if (version_.HasTentativeReplies() && tentative_expiry_ == kNever) {
+    tentative_expiry_ =
+        services_.now + std::max(GetAge(), std::min(request_.timeout / 8, kMinTentativeTime));
+  }
   if (*verdict == GatherVersion::Verdict::kAccept) return true;
-  if (version_.HasHadPartialVersion() && GetAge() > request_.timeout / 2)
+  if (version_.GetTentativeFinality() >= VersionFinality::kPartial &&
+      GetAge() > request_.timeout / 2)
     history_->SetPartialVersionTime(services_.now + kPartialVersionBackoff);
   if (*verdict == GatherVersion::Verdict::kRestartGather) {
     DiscardTentativeReplies();
@@ -317,14 +323,25 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
 
 Time Gather::GetCommitTime() const {
   if (phase_ == Phase::kEnded || delivered_bytes_ > kMaxTentativeBytes) return Time::min();
-  if (version_.HasHadPartialVersion()) return request_.deadline - request_.timeout / 4;
-  return GetStartTime() + std::min(request_.timeout / 2, kMaxTentativeTime);
+  // A later sibling may be unable to follow, so these wait unless there is time to start again.
+  const VersionFinality finality = version_.GetTentativeFinality();
+  if (finality == VersionFinality::kPartial ||
+      (finality == VersionFinality::kNarrower && !CanWidenVersion())) {
+    return request_.deadline - request_.timeout / 4;
+  }
+  return std::min(tentative_expiry_, GetStartTime() + request_.timeout / 2);
+}
+
+bool Gather::CanWidenVersion() const {
+  return version_.GetTentativeFinality() == VersionFinality::kNarrower &&
+         tentative_expiry_ <= GetStartTime() + request_.timeout / 4;
 }
 
 void Gather::EndTentativeReplies() {
+  const bool is_full = version_.GetTentativeFinality() >= VersionFinality::kPartial &&
+                       delivered_bytes_ > kMaxTentativeBytes;
   // A shard that is still to reply may need another version.
-  if (version_.HasHadPartialVersion() && phase_ != Phase::kEnded &&
-      delivered_bytes_ > kMaxTentativeBytes) {
+  if ((is_full || CanWidenVersion()) && phase_ != Phase::kEnded && GetUnannouncedCount() > 0) {
     version_.GetSharedTree()->forbids_partial_version = true;
     version_.DiscardReplies();
   } else if (version_.CommitReplies()) {

@@ -137,6 +137,8 @@ class Gather final : private InboundGroup {
   bool AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame);
   // Until then the results of tentative replies wait for the other shards; see GatherVersion.
   [[nodiscard]] Time GetCommitTime() const;
+  // Whether they have a narrower version, and a run with the widest would end in time.
+  [[nodiscard]] bool CanWidenVersion() const;
   // Commits them, or starts the gather again.
   void EndTentativeReplies();
   // Ends the gather without them, and has it run again unless its time is up or it is cancelled.
@@ -187,6 +189,7 @@ class Gather final : private InboundGroup {
   bool is_parent_demoted_ = false;  // Its delays then say nothing about the load.
   bool is_poll_due_ = false;
   bool will_restart_ = false;
+  Time tentative_expiry_ = kNever;
   bool is_answered_ = false;                                    // See RequestBatcher::RecordAnswer.
   GatherProgress progress_;                                     // Not yet reported.
   Time report_time_;                                            // Its results may wait until then.

@@ -90,14 +90,14 @@ Result<GatherVersion::Verdict> GatherVersion::AddReply(const GatherRequest& requ
         GetTree().GetVersion().empty() && GetTree().GetDefaultBinding() == VersionBinding::kNone;
     const bool is_revocable = frame.finality == VersionFinality::kPartial
                                   ? tree != GetTree()
-                                  : frame.finality == VersionFinality::kProvisional && is_undecided;
+                                  : frame.finality != VersionFinality::kFinal && is_undecided;
     // Another gather of the call has taken a version since this one started.
     if (SkipsVersions(frame) && !skips_versions_ && !GetTree().GetVersion().empty() &&
         !frame.tree_version && !has_nested_uses_ && !tree_->forbids_partial_version) {
       tree_->better_version = GetTree().GetVersion();
     }
     const VersionFinality own_finality = is_undecided && ForbidsVersions(frame, tree)
-                                             ? VersionFinality::kPartial
+                                             ? VersionFinality::kProvisional
                                              : VersionFinality::kFinal;
     if (tentative_tree_ || (is_revocable && can_hold_replies_)) {
       tentative_finality_ = std::max({tentative_finality_, frame.finality, own_finality});

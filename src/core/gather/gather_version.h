@@ -34,10 +34,8 @@ class GatherVersion {
   Result<Verdict> AddReply(const GatherRequest& request, HostId host, const ReplyFrame& frame,
                            bool reports_nested_gathers);
   [[nodiscard]] bool HasTentativeReplies() const { return tentative_tree_ != nullptr; }
-  // Whether any reply has been tentative with VersionFinality::kPartial.
-  [[nodiscard]] bool HasHadPartialVersion() const {
-    return tentative_finality_ == VersionFinality::kPartial;
-  }
+  // The highest of all replies that have been tentative.
+  [[nodiscard]] VersionFinality GetTentativeFinality() const { return tentative_finality_; }
   // Adds their uses to the tree, and allows no further ones. Returns false if another gather has
   // contradicted them meanwhile.
   bool CommitReplies();
@@ -64,7 +62,7 @@ class GatherVersion {
 
   std::shared_ptr<SharedTree> tree_;
   std::unique_ptr<TreeVersion> tentative_tree_;
-  VersionFinality tentative_finality_ = VersionFinality::kFinal;  // The highest of those replies.
+  VersionFinality tentative_finality_ = VersionFinality::kFinal;
   ServiceKey key_;
   bool is_nested_;
   bool is_bound_;        // The tree has the binding that every reply would add.

@@ -72,7 +72,7 @@ class ServiceHistory {
   LatencyEstimator& GetArrivalDelay() { return arrival_delay_; }
   QueueTimeAverage& GetQueueTime() { return queue_time_; }
   FailoverBudget& GetFailoverBudget() { return failover_budget_; }
-  // Before this time, its calls may not choose a version with VersionFinality::kPartial.
+  // Before this time, its calls have SharedTree::forbids_partial_version.
   [[nodiscard]] Time GetPartialVersionTime() const { return partial_version_time_; }
   void SetPartialVersionTime(Time time) { partial_version_time_ = time; }
 

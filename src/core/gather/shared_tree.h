@@ -15,7 +15,8 @@ struct SharedTree {
 
   TreeVersion uses;
   TreeVersion inherited_uses = uses;  // From the call's lead.
-  // Some lead above cannot start again in time, so no choice may be VersionFinality::kPartial.
+  // Some lead above cannot start again in time, so the call must avoid each choice that a sibling
+  // may be unable to follow.
   bool forbids_partial_version = false;
   VersionFinality finality = VersionFinality::kFinal;  // Of what the gathers so far have chosen.
   std::optional<ServiceKey> drawn_service;             // For which this node has drawn the version.

@@ -176,7 +176,7 @@ VersionDraw::Outcome VersionDraw::Draw() const {
     drawn = &candidate;
     position -= GetDrawWeight(*candidate.entry);
   }
-  if (drawn->is_narrower) return {*drawn->name, VersionFinality::kPartial};
+  if (drawn->is_narrower) return {*drawn->name, VersionFinality::kNarrower};
   const bool is_provisional = suitable_count > 1 && suitable_count == weighted_count;
   return {*drawn->name, is_provisional ? VersionFinality::kProvisional : VersionFinality::kFinal};
 }
