@@ -171,6 +171,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [An independent reading of stored coflows](independent-reading.md)
 - [Fault simulation](fault-simulation.md)
 - [Judging runs with several disk faults](judging-disk-faults.md)
+- [The campaign of operations](operations-campaign.md)
 - [What `bench --faults random` found](fault-bench.md)
 - [The independent promise check](promise-check.md)
 - [The promise check on real processes](promise-check-processes.md)

@@ -32,8 +32,8 @@ A query frees a copy only if all of these hold:
    have both kinds of copies would cancel each other's queries.
 5. The holder repeats its mirror, if it still has one. Otherwise it could count the erased copy as its partner's when the receiver fails again. Release 0.7.0 does not, so nothing is freed for such a holder.
 
-A copy that shares a log record with others stays on the disk, and a restart restores it. The pass after that start frees it again. The campaign's checker counts such a copy as erased until its host
-confirms it again, as it does after a drain.
+A copy that shares a log record with others stays on the disk, and a restart restores it. The pass after that start frees it again. The campaign's checker counts such a copy as erased from the moment at which
+its host erases it, until that host has it again; see [The campaign of operations](operations-campaign.md#surplus-copies).
 
 ## Leads
 

@@ -3,7 +3,7 @@
 Status: fixed
 Severity: other
 
-**Found by** the fault campaign, in 3 of the first 400 `operations` seeds: 128, 175 and 353.
+**Found by** the fault campaign, in 3 of the first 400 `operations` seeds: 128, 175 and 353. Seed 44000034 then showed the same for the offer of a handover.
 
 **Symptom.** A flow has three copies 60 s after the last fault. Only the routine pass, every 5 minutes, would free one.
 
@@ -14,4 +14,4 @@ that the receiver had just withdrawn.
 
 **Cost.** While a holding is suspended, its holders repeat their passes with a doubling backoff.
 
-**Tests.** `SurplusCampaignTest.HolderThatAnUnsealedManifestHasForgottenFreesItsCopy`.
+**Tests.** `SurplusCampaignTest.HolderThatNoManifestNamesFreesItsCopy`.

@@ -59,12 +59,12 @@ TEST_P(CampaignVariantTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
   ExpectNoViolations(FaultMix::kPowerLoss);
 }
 
-// K1931. A receiver restarts before the success, and then chooses another holder.
-TEST(SurplusCampaignTest, HolderThatAnUnsealedManifestHasForgottenFreesItsCopy) {
-  for (const uint64_t seed : {175, 353}) {
-    const SeedReport report = RunSeed(seed, FaultMix::kOperations);
-    EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
-  }
+// K1931. In these seeds, a receiver withdraws an offer or forgets a holder.
+using SurplusCampaignTest = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, SurplusCampaignTest, testing::Values(175, 353, 44000034));
+
+TEST_P(SurplusCampaignTest, HolderThatNoManifestNamesFreesItsCopy) {
+  EXPECT_THAT(RunSeed(GetParam(), FaultMix::kOperations).violations.examples, testing::IsEmpty());
 }
 
 // Release 0.7.0 fails these with the bugs of journal/operations-campaign.md.

@@ -27,7 +27,9 @@ void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
 void Repairer::OfferHandover(Holding& holding, const ManifestFlow& flow, Handover handover,
                              HostId holder, uint32_t refusal_count) {
   handover.successor = holder;
-  CreateTask({holding.key, flow.attempt.flow_id}, holder, refusal_count).handover = handover;
+  Task& task = CreateTask({holding.key, flow.attempt.flow_id}, holder, refusal_count);
+  task.handover = handover;
+  task.may_add_copy = holder != flow.holder;
   PayloadSlicer slicer(1);
   copy_sender_.StartCopy(holder, holding.key,
                          {.spec = holding.spec,
