@@ -1,4 +1,6 @@
 // Queries keep their shards while a version is being deployed, and beside hosts of 0.7.0.
+#include <gtest/gtest-spi.h>
+
 #include "core/gather/version_draw.h"
 #include "gather/version_fixture.h"
 
@@ -174,6 +176,33 @@ TEST_F(VersionDeploymentTest, AGatherByHostUsesNoVersionUntilEachOfItsHostsHasIt
     StartLeaf(kOtherLeafHost, {.version = "v1"});
     EXPECT_EQ(RunTree().versions, Versions(4, "v1"));
   }
+}
+
+// The remainder of K1963: the test states the right result, and expects that statement to fail.
+TEST_F(VersionDeploymentTest, KnownBugASlowSiblingThatNeedsAVersionFails) {
+  StartLeaf(kLeafHost, {.shard_ids = {0}}, kDocuments);
+  StartLeaf(kLeafHost, {.shard_ids = {0}, .version = "v1", .weight = 0}, kDocuments);
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0}, .version = "v1"}).handler_time = 50ms;
+  StartAggregators();
+  list_steps = [](uint64_t partition) {
+    return std::vector<Step>{{MakeServiceRequest(partition == 0 ? kDocuments : kTestService, {0})}};
+  };
+  const auto error_count = std::ranges::count(RunTree().versions, kError);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
+}
+
+// The remainder of K1964, likewise.
+TEST_F(VersionDeploymentTest, KnownBugAHostWithBothKindsOfRegistrationsDelaysEarlyReplies) {
+  for (const char* version : {"", "v1"}) StartLeaf(kLeafHost, {.version = version});
+  StartAggregators("v1");
+  list_steps = [](uint64_t partition) {
+    return std::vector<Step>{{AddressByHost(MakeServiceRequest(kTestService, {partition}))}};
+  };
+  cluster->GetHost(2).Pause();
+  Observation& seen = Launch(MakeServiceRequest("aggregate", {0, 1}));
+  cluster->RunFor(50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seen.results.contains(0)), "results");
+  EXPECT_TRUE(Finish(seen).results.contains(0));
 }
 
 // K1969.
