@@ -40,7 +40,7 @@ DiskContents DiskHistory::ReadSyncedContents(HostId host) {
   return disk.GetContents();
 }
 
-void DiskHistory::HandleHandovers(HostId holder, std::span<const CopyHandover> handovers) {
+void DiskHistory::HandleHandovers(HostId holder, std::span<const HandedOverCopy> handovers) {
   std::map<HostId, DiskContents> disks;
   const auto has_copy = [&](HostId host, const CopyId& id) {
     if (!disks.contains(host)) disks[host] = ReadSyncedContents(host);

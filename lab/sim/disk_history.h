@@ -87,7 +87,7 @@ class DiskHistory final : private DiskObserver {
   void HandleDiskReplacement(HostId host, MemoryFileSystem::Snapshot old_disk,
                              bool is_undeclared_rollback) override;
   void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) override;
-  void HandleHandovers(HostId holder, std::span<const CopyHandover> handovers) override;
+  void HandleHandovers(HostId holder, std::span<const HandedOverCopy> handovers) override;
   void HandleConfirmation(HostId holder, const CopyId& id) override {
     std::erase(handed_over_copies_[holder], id);
   }

@@ -525,8 +525,8 @@ void SimulatedHost::ReportConfirmations(const SimulatedDatagram& datagram) {
   });
 }
 
-std::vector<CopyHandover> SimulatedHost::ListHandovers(const SimulatedDatagram& datagram) {
-  std::vector<CopyHandover> handovers;
+std::vector<HandedOverCopy> SimulatedHost::ListHandovers(const SimulatedDatagram& datagram) {
+  std::vector<HandedOverCopy> handovers;
   DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
     if constexpr (std::is_same_v<Message, CopyHandoverFrame>) {
       const CopyId id{frame.key, datagram.source, frame.attempt.flow_id, frame.attempt.checksum};
@@ -540,13 +540,13 @@ std::vector<CopyHandover> SimulatedHost::ListHandovers(const SimulatedDatagram& 
 }
 
 void SimulatedHost::DeliverDatagram(Time now, const SimulatedDatagram& datagram) {
-  std::vector<CopyHandover> handovers;
+  std::vector<HandedOverCopy> handovers;
   if (disk_observer_ != nullptr) handovers = ListHandovers(datagram);
   const HostId source_id = addresses_ ? datagram.source_id : datagram.source;
   node_->HandleDatagram(now, {source_id, datagram.boot_id, datagram.sequence},
                         datagram.GetPlaintext());
   std::erase_if(handovers,
-                [&](const CopyHandover& handover) { return node_->HasCopy(handover.id); });
+                [&](const HandedOverCopy& handover) { return node_->HasCopy(handover.id); });
   if (!handovers.empty()) disk_observer_->HandleHandovers(id_, handovers);
 }
 

@@ -29,7 +29,7 @@ struct ReplyLog {
 };
 
 // A copy whose receiver has let its holder erase it, because that drains or the copy is surplus.
-struct CopyHandover {
+struct HandedOverCopy {
   CopyId id;
   bool is_surplus = false;
   Time query_time;  // In simulated time.
@@ -42,7 +42,7 @@ class DiskObserver {
                                      bool is_undeclared_rollback) = 0;
   virtual void HandlePowerLoss(HostId host, MemoryFileSystem::Snapshot old_disk) = 0;
   // `holder` has just erased these copies.
-  virtual void HandleHandovers(HostId holder, std::span<const CopyHandover> handovers) = 0;
+  virtual void HandleHandovers(HostId holder, std::span<const HandedOverCopy> handovers) = 0;
   // `holder` has confirmed the copy, which undoes its handover.
   virtual void HandleConfirmation(HostId holder, const CopyId& id) = 0;
   // The daemon has replayed its log, which can restore a copy that it had handed over.
@@ -187,7 +187,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void ConnectClient();
   void ReportConfirmations(const SimulatedDatagram& datagram);
   // Those that `datagram` acknowledges, of copies that the node has.
-  std::vector<CopyHandover> ListHandovers(const SimulatedDatagram& datagram);
+  std::vector<HandedOverCopy> ListHandovers(const SimulatedDatagram& datagram);
   void DeliverDatagram(Time now, const SimulatedDatagram& datagram);
   void SkipStolenPeriod();
   void DelayWakeUp();
