@@ -9,6 +9,6 @@ Severity: hang
 
 **Cause** The loops of K1841, fed by reopened witness links that were urgent for 30 s, and by a ballot check and repeated requests for each heartbeat.
 
-**Fix** [Bounded probe intervals](../probe-intervals.md), which has the costs. The shuffle itself can still miss.
+**Fix** [Bounded probe intervals](../probe-intervals.md), which has the costs. The shuffle itself can still miss. Behind a queue of under 20 ms the bug remains, as K1975.
 
 **Tests** `ControlTrafficTest.SharedNetworkReturnsToIdleAfterAShuffle`, and `tests/reproductions/fleet/shuffle_leaves_network_congested.py`.
