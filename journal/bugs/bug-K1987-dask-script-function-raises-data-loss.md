@@ -1,0 +1,13 @@
+# K1987: A column of a script's function raises `DataLossError` after a worker's loss
+
+Status: open
+Severity: other
+
+**Found by** the independent, model-run test of the fixes for the connectors.
+
+**Symptom.** D5. A deterministic input had a column with a function of the job's script, which reads a global set of strings. After the client had consumed half of the outputs and a worker
+was killed, the computation raised `DataLossError`. It finishes if the function reads a list. The workers had no common `PYTHONHASHSEED`. 0.7.0 cannot shuffle such a column at all.
+
+**Cause.** `_ValueHasher._serialize_value` hashes the whole `dumps` of a function. That pickle includes the function's globals, with each set in its process's order.
+
+**Tests.** Script: `connectors/dask_script_function_raises_data_loss`.
