@@ -9,7 +9,6 @@ Severity: other
 
 **Cause.** The pool counted half-open connections as usable.
 
-**Fix.** TCP connections have keepalive probes every 2 s and a `TCP_USER_TIMEOUT` of 8 s. That timeout also applies to a zero window, so a call fails over if
-its request fills the receive buffer of a server that then reads nothing for 8 s.
+**Fix.** TCP connections have keepalive probes every 2 s, and fail after 8 s without an acknowledgement; see K1980.
 
 **Tests.** `BackendTargetTest.ConnectionFailsOnlyIfTheServerAcknowledgesNothing`, and `connectors/grpc_vanished_server_stays_registered`.

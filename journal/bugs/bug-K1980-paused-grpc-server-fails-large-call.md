@@ -1,6 +1,6 @@
 # K1980: A large call to a paused gRPC server fails after 8 s
 
-Status: open
+Status: fixed
 Severity: failed queries
 
 **Found by** the independent, model-run test of the fixes for the connectors.
@@ -11,4 +11,7 @@ Severity: failed queries
 **Cause.** The fix of K1835 sets `TCP_USER_TIMEOUT` to 8 s in `ConnectTcpSocket`, and assumes that the kernel of a hung server keeps the connection alive.
 Linux also applies that timeout to a zero window, even if every probe is acknowledged. A request above the server's socket buffer causes one.
 
-**Tests.** Script: `connectors/grpc_paused_server_fails_large_call`.
+**Fix.** Keepalives fail an idle connection. Once a second, the pool reads `TCP_INFO` and aborts a connection whose data or window probes are unacknowledged, with no ACK for 8 s.
+Cost: that wakeup. Window probes back off, so a server that vanishes during a zero window can take minutes to detect.
+
+**Tests.** `BackendTargetTest.ConnectionFailsOnlyIfTheServerAcknowledgesNothing`. Script: `connectors/grpc_paused_server_fails_large_call`.

@@ -10,6 +10,7 @@ namespace coflow {
 namespace {
 
 constexpr Duration kBackendReconnectInterval = std::chrono::milliseconds(100);
+constexpr std::chrono::milliseconds kBackendAckCheckInterval(1000);
 constexpr int kMaxBackendAttemptCount = 4;
 constexpr Duration kBackendConnectTimeout = std::chrono::seconds(2);
 
@@ -154,10 +155,15 @@ void BackendPool::DispatchCalls(std::unique_lock<std::mutex> lock) {
 
 void BackendPool::RunReader() {
   std::array<epoll_event, 64> events;
-  while (true) {
-    const int event_count = epoll_wait(epoll_.Get(), events.data(), events.size(), -1);
+  for (Time check_time;;) {
+    const int event_count =
+        epoll_wait(epoll_.Get(), events.data(), events.size(), kBackendAckCheckInterval.count());
     std::unique_lock lock(mutex_);
     if (is_stopping_) return;
+    if (const Time now = Clock::now(); now >= check_time) {
+      check_time = now + kBackendAckCheckInterval;
+      for (const auto& [socket, slot] : slots_) AbortIfUnacknowledged(socket);
+    }
     for (int index = 0; index < event_count; ++index) {
       const auto slot = slots_.find(events[index].data.fd);
       if (slot == slots_.end()) continue;

@@ -9,8 +9,11 @@ namespace {
 
 // A server whose machine or link is lost sends no FIN or RST. Its connections fail once it has
 // acknowledged nothing for this long. The kernel of a server that only hangs still acknowledges.
-constexpr int kBackendUserTimeoutMs = 8000;
+// TCP_USER_TIMEOUT is unsuitable: it also fails a zero window whose probes are acknowledged.
+constexpr uint32_t kBackendAckTimeoutMs = 8000;
 constexpr int kBackendKeepaliveSeconds = 2;
+constexpr int kBackendProbeCount = 3;
+constexpr uint32_t kMaxBackendRttMs = 500;
 
 Result<ipc::Descriptor> ConnectTcpSocket(const SocketAddress& address, Time deadline) {
   ipc::Descriptor connection(
@@ -31,7 +34,7 @@ Result<ipc::Descriptor> ConnectTcpSocket(const SocketAddress& address, Time dead
     setsockopt(connection.Get(), level, name, &value, sizeof value);
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kBackendUserTimeoutMs);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, kBackendProbeCount);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kBackendKeepaliveSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kBackendKeepaliveSeconds);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -39,6 +42,22 @@ Result<ipc::Descriptor> ConnectTcpSocket(const SocketAddress& address, Time dead
 }
 
 }  // namespace
+
+void AbortIfUnacknowledged(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
+  // The times are ages in milliseconds. Window probes back off, so an old ACK alone proves nothing.
+  const bool has_unacknowledged_data = info.tcpi_last_data_sent >= kMaxBackendRttMs &&
+                                       info.tcpi_last_data_sent < info.tcpi_last_ack_recv &&
+                                       info.tcpi_unacked > 0;
+  if (info.tcpi_last_ack_recv < kBackendAckTimeoutMs ||
+      (!has_unacknowledged_data && info.tcpi_probes < kBackendProbeCount))
+    return;
+  const linger discard_on_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &discard_on_close, sizeof discard_on_close);
+  shutdown(socket, SHUT_RDWR);
+}
 
 Result<BackendTarget> BackendTarget::Parse(std::string_view text) {
   const auto remove_prefix = [rest = text](std::string_view prefix) {

@@ -23,4 +23,8 @@ class BackendTarget {
   Endpoint endpoint_;
 };
 
+// Shuts down a TCP `socket` whose server has stopped acknowledging data or window probes, which
+// keepalives do not detect. Call it periodically. It ignores a Unix socket.
+void AbortIfUnacknowledged(int socket);
+
 }  // namespace coflow

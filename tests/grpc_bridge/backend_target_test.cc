@@ -25,7 +25,7 @@ TEST(BackendTargetTest, ConnectionFailsOnlyIfTheServerAcknowledgesNothing) {
   const sock_fprog filter{.len = 1, .filter = &drop_packet};
   std::vector<ipc::Descriptor> clients;
   std::vector<ipc::Descriptor> servers;
-  for (const bool is_lost : {false, true, true}) {
+  for (const bool is_lost : {false, true, true, false}) {
     auto client = target->Connect(deadline);
     ASSERT_TRUE(client);
     clients.push_back(std::move(*client));
@@ -35,11 +35,22 @@ TEST(BackendTargetTest, ConnectionFailsOnlyIfTheServerAcknowledgesNothing) {
         setsockopt(servers.back().Get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
   }
   // The second connection stays idle, and the third has a request that is never acknowledged.
+  // The fourth has a zero window, because its server reads nothing.
   for (const size_t index : {0, 2}) ASSERT_EQ(send(clients[index].Get(), "x", 1, 0), 1);
-  for (const size_t index : {1, 2})
-    EXPECT_TRUE(ipc::WaitForSocket(clients[index].Get(), POLLIN, deadline)) << index;
-  EXPECT_FALSE(
-      ipc::WaitForSocket(clients[0].Get(), POLLIN, Clock::now() + std::chrono::seconds(1)));
+  const std::string large_request(16 << 20, 'x');
+  ASSERT_GT(send(clients[3].Get(), large_request.data(), large_request.size(), 0), 0);
+  const auto wait_for_failure = [&](size_t index, Time end_time) {
+    while (Clock::now() < end_time) {
+      for (const ipc::Descriptor& client : clients) AbortIfUnacknowledged(client.Get());
+      if (ipc::WaitForSocket(clients[index].Get(), POLLIN,
+                             Clock::now() + std::chrono::milliseconds(100)))
+        return true;
+    }
+    return false;
+  };
+  for (const size_t index : {1, 2}) EXPECT_TRUE(wait_for_failure(index, deadline)) << index;
+  for (const size_t index : {0, 3})
+    EXPECT_FALSE(wait_for_failure(index, Clock::now() + std::chrono::seconds(1))) << index;
 }
 
 }  // namespace
