@@ -1,6 +1,6 @@
 # K1983: A pending update keeps a restarted gRPC server unregistered
 
-Status: open
+Status: fixed
 Severity: failed queries
 
 **Found by** the independent, model-run test of the fixes for the connectors.
@@ -11,4 +11,6 @@ for 13.8 s, until the old server had finished that call. It answers after 0.1 s 
 **Cause.** Since the fix of K1836, `ShardBridge::UpdateRegistration` retires the service during an update, but does not register it again while `update_result_` is pending.
 That update waits for the removed shard's answers, for up to 60 s.
 
-**Tests.** Script: `connectors/grpc_pending_update_delays_registration`.
+**Fix.** Retiring a registration moves its outstanding update to the next one, which starts at once. Only `updated` still waits for the removed shard's calls.
+
+**Tests.** `test_pending_update_does_not_delay_the_next_registration`. Script: `connectors/grpc_pending_update_delays_registration`.

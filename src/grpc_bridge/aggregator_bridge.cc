@@ -32,14 +32,14 @@ struct AggregatorBridge::IncomingCall {
 };
 
 Result<std::unique_ptr<AggregatorBridge>> AggregatorBridge::Create(
-    Client& client, const CallTable& parent_calls, const std::filesystem::path& path) {
+    Client& client, const BridgeCallTable& parent_calls, const std::filesystem::path& path) {
   auto listener = Listener::Open(path);
   if (!listener) return tl::unexpected(listener.error());
   if (chmod(path.c_str(), 0600) != 0) return ipc::MakeSystemError(errno, "chmod " + path.string());
   return std::make_unique<AggregatorBridge>(client, parent_calls, std::move(*listener));
 }
 
-AggregatorBridge::AggregatorBridge(Client& client, const CallTable& parent_calls,
+AggregatorBridge::AggregatorBridge(Client& client, const BridgeCallTable& parent_calls,
                                    std::unique_ptr<Listener> listener)
     : client_(client), parent_calls_(parent_calls), listener_(std::move(listener)) {
   grpc::ServerBuilder builder;

@@ -24,9 +24,9 @@ namespace coflow {
 class AggregatorBridge {
  public:
   static Result<std::unique_ptr<AggregatorBridge>> Create(Client& client,
-                                                          const CallTable& parent_calls,
+                                                          const BridgeCallTable& parent_calls,
                                                           const std::filesystem::path& path);
-  AggregatorBridge(Client& client, const CallTable& parent_calls,
+  AggregatorBridge(Client& client, const BridgeCallTable& parent_calls,
                    std::unique_ptr<Listener> listener);
   // Removes the socket, refuses new calls with UNAVAILABLE, and waits for the running ones.
   ~AggregatorBridge();
@@ -40,7 +40,7 @@ class AggregatorBridge {
   void StartCall(IncomingCall& call);
 
   Client& client_;
-  const CallTable& parent_calls_;
+  const BridgeCallTable& parent_calls_;
   std::unique_ptr<Listener> listener_;
   const ClientAuthenticator authenticator_;
   CallCounter calls_;

@@ -8,7 +8,7 @@
 namespace coflow {
 
 inline constexpr std::string_view kMethodKey = "coflow-grpc-method";
-// The id of a call in its bridge's CallTable, in decimal.
+// The id of a call in its bridge's BridgeCallTable, in decimal.
 inline constexpr std::string_view kCallIdKey = "coflow-call-id";
 
 // False for the keys that belong to one hop: those of HTTP/2 and gRPC, and the prefix "coflow-",

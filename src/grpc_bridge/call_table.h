@@ -10,7 +10,7 @@
 namespace coflow {
 
 // The unanswered requests of a shard's bridge, by the id in their calls' metadata. Thread-safe.
-class CallTable {
+class BridgeCallTable {
  public:
   // The table has `request` while the result lives, which points to its id.
   std::shared_ptr<const uint64_t> AddCall(const Request& request) {

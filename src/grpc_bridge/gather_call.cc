@@ -64,7 +64,8 @@ class GatherCall : public std::enable_shared_from_this<GatherCall> {
   std::optional<v1::GatherUpdate> last_update_;
 };
 
-std::optional<Request> FindParentCall(const CallTable& calls, const grpc::ServerContext& context) {
+std::optional<Request> FindParentCall(const BridgeCallTable& calls,
+                                      const grpc::ServerContext& context) {
   const auto& metadata = context.client_metadata();
   const auto pair = metadata.find({kCallIdKey.data(), kCallIdKey.size()});
   uint64_t id = 0;
@@ -75,7 +76,7 @@ std::optional<Request> FindParentCall(const CallTable& calls, const grpc::Server
 
 }  // namespace
 
-GatherHandle StartGatherCall(Client& client, const CallTable& parent_calls,
+GatherHandle StartGatherCall(Client& client, const BridgeCallTable& parent_calls,
                              v1::GatherRequest& request, std::shared_ptr<ResponseWriter> writer) {
   Result<GatherOptions> options = BuildGatherOptions(request, writer->GetContext());
   if (!options) {

@@ -118,7 +118,7 @@ Result<> RunBridge(BridgeOptions options) {
                           : Client::StartEmbedded(options.node, client_options);
   if (!client) return tl::unexpected(client.error());
   (*client)->AllowConcurrentNotices();  // A notice uses only the thread-safe ResponseWriter.
-  CallTable parent_calls;
+  BridgeCallTable parent_calls;
   // The shard's bridge stops first, because its backend may gather through the aggregator's.
   Result<std::unique_ptr<AggregatorBridge>> aggregator;
   Result<std::unique_ptr<ShardBridge>> shard;

@@ -79,9 +79,14 @@ Result<> ShardBridge::UpdateRegistration() {
   backend_->ExpireCalls();
   ipc::ClearEvent(GetDescriptor());
   const BackendState state = backend_->GetState();
+  if (state == BackendState::kUnreachable && (is_serving_ || registration_.valid())) {
+    RetireService();
+    LogEvent(spdlog::level::warn, "backend_unreachable",
+             fmt::format("service {} is unregistered until backend {} accepts a connection",
+                         options_.service, options_.backend));
+  }
   ApplyQueuedUpdates();
-  if (state == BackendState::kReachable && NeedsRegistration() && !registration_.valid() &&
-      !update_result_.valid()) {
+  if (state == BackendState::kReachable && NeedsRegistration() && !registration_.valid()) {
     client_.ServeAsync(
         options_.service,
         [this, generation = generation_](const Request& request) {
@@ -97,13 +102,6 @@ Result<> ShardBridge::UpdateRegistration() {
     is_serving_ = true;
     LogEvent(spdlog::level::info, "serving",
              fmt::format("service {} calls backend {}", options_.service, options_.backend));
-  }
-  if (state == BackendState::kUnreachable && is_serving_) {
-    RetireService();
-    is_serving_ = false;
-    LogEvent(spdlog::level::warn, "backend_unreachable",
-             fmt::format("service {} is unregistered until backend {} accepts a connection",
-                         options_.service, options_.backend));
   }
   ReportUpdates();
   return {};
@@ -136,14 +134,10 @@ void ShardBridge::ApplyQueuedUpdates() {
 }
 
 std::optional<Result<>> ShardBridge::PollUpdate(const ServiceUpdate& update) {
-  if (is_serving_ && !update_result_.valid())
+  if (!is_serving_) return AddUnconfirmedUpdate(update);
+  if (!update_result_.valid())
     client_.UpdateServiceAsync(options_.service, update, MakeResultCallback(update_result_));
-  if (update_result_.valid()) {
-    std::optional<Result<>> result = PollResult(update_result_);
-    // If the registration has ended meanwhile, the update is for the next one.
-    if (!result || is_serving_) return result;
-  }
-  return AddUnconfirmedUpdate(update);
+  return PollResult(update_result_);
 }
 
 Result<> ShardBridge::AddUnconfirmedUpdate(const ServiceUpdate& update) {
@@ -159,6 +153,10 @@ Result<> ShardBridge::AddUnconfirmedUpdate(const ServiceUpdate& update) {
 
 // While the backend is up, an update is in effect only once the service is registered.
 void ShardBridge::ReportUpdates() {
+  std::erase_if(retired_update_results_, [](const std::future<Result<>>& result) {
+    return result.wait_for(Duration::zero()) == std::future_status::ready;
+  });
+  if (!retired_update_results_.empty()) return;
   if (NeedsRegistration() && backend_->GetState() != BackendState::kUnreachable) return;
   for (; unreported_update_count_ > 0; --unreported_update_count_)
     LogEvent(spdlog::level::info, "updated", "the registration has changed");
@@ -182,8 +180,11 @@ Result<> ShardBridge::HandleRefusal(const Error& error) {
 
 // In a callback, StopServing does not wait for the calls that the old server is finishing. Those
 // that have not been sent are declined, because the next server may have other shards or a new
-// version.
+// version. An outstanding update stays queued, and so applies to the next registration.
 void ShardBridge::RetireService() {
+  is_serving_ = false;
+  registration_ = {};
+  if (update_result_.valid()) retired_update_results_.push_back(std::exchange(update_result_, {}));
   generation_ = backend_->AdvanceGeneration();
   const auto retired = std::make_shared<std::promise<void>>();
   const std::future<void> future = retired->get_future();

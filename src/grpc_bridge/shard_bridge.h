@@ -22,7 +22,8 @@ struct ShardBridgeOptions {
   // cancellation it does, so the node knows which workers are busy. It is off because handlers that
   // stop early then would not; see journal/grpc-bridge.md.
   bool ignores_cancellation = false;
-  CallTable* parent_calls = nullptr;  // Gets the running calls, if the bridge also has --listen.
+  BridgeCallTable* parent_calls =
+      nullptr;  // Gets the running calls, if the bridge also has --listen.
 };
 
 // Its methods must be called from one thread at a time.
@@ -39,7 +40,8 @@ class ShardBridge {
   Result<> UpdateRegistration();
   [[nodiscard]] int GetDescriptor() const { return backend_->GetStateDescriptor(); }
   [[nodiscard]] bool NeedsPolling() const {
-    return !is_serving_ || HasQueuedUpdates() || options_.ignores_cancellation;
+    return !is_serving_ || HasQueuedUpdates() || unreported_update_count_ > 0 ||
+           options_.ignores_cancellation;
   }
   // UpdateRegistration applies each update to the current registration, if there is one, and to all
   // later ones. It logs `updated`, or `update_failed` for one that has changed nothing.
@@ -72,6 +74,8 @@ class ShardBridge {
   std::future<Result<>> update_result_;  // Of the first queued update.
   uint64_t generation_ = 0;              // Of the calls of the current or the next registration.
   bool is_serving_ = false;
+  // Outstanding updates of retired registrations. `updated` waits for the calls that they remove.
+  std::vector<std::future<Result<>>> retired_update_results_;
   StatusEncoder status_encoder_;
   CallCounter calls_;
   const std::unique_ptr<BackendPool> backend_;

@@ -246,6 +246,50 @@ def test_queued_call_never_reaches_the_server_of_another_version(deployment: Dep
     assert deployment.gather([{"id": 4}], version="v2")[0][0].reply == b"v2"
 
 
+def wait_for_event_count(deployment: Deployment, event: str, count: int) -> None:
+    log = deployment.directory / "bridge1.log"
+    wait_until(lambda: log.read_text().count(f"event={event}") == count)
+
+
+def test_pending_registration_ends_with_its_server(deployment: Deployment) -> None:
+    updates = start_updatable_shard(deployment, "--service-version=v1")
+    backend = deployment.backends[1]
+    deployment.cluster.kill_host(1)
+    backend.stop()
+    wait_for_event_count(deployment, "backend_unreachable", 1)
+    backend.start()
+    time.sleep(3)  # The bridge starts a registration of v1, which waits for the daemon.
+    backend.stop()
+    wait_for_event_count(deployment, "backend_unreachable", 2)
+    updates.write_text("version=v2\n")
+    wait_for_event_count(deployment, "updated", 1)
+    backend.start()
+    deployment.cluster.start_host(1)
+    wait_for_event_count(deployment, "serving", 2)
+    [result], update = deployment.gather([{"id": 4}], request=b"query")
+    assert (update.version, result.reply) == ("v2", b"query")
+
+
+def test_pending_update_does_not_delay_the_next_registration(deployment: Deployment) -> None:
+    updates = start_updatable_shard(deployment)
+    backend = deployment.backends[1]
+    handler = backend.handler = BlockingHandler()
+    stream = deployment.start_gather([{"id": 4}], request=b"old")
+    release = handler.started_calls.get(timeout=TIMEOUT)
+    backend.handler = lambda request, context: request
+    updates.write_text("shard_ids=5\n")  # Its result waits for the call of shard 4.
+    time.sleep(1)  # The bridge reads the update.
+    backend.start_graceful_stop()
+    wait_for_event_count(deployment, "backend_unreachable", 1)
+    backend.start()
+    wait_for_event_count(deployment, "serving", 2)
+    assert deployment.gather([{"id": 5}], request=b"new")[0][0].reply == b"new"
+    assert "event=updated" not in (deployment.directory / "bridge1.log").read_text()
+    release.set()
+    assert read_stream(stream)[0][0].reply == b"old"
+    wait_for_event_count(deployment, "updated", 1)
+
+
 def test_update_of_a_bridge_without_shards_waits_for_the_registration(
     deployment: Deployment,
 ) -> None:
