@@ -368,6 +368,9 @@ coflow_error coflow_stop_serving_with_timeout(coflow_client* client, const char*
 /* The same for only the registrations that have `version`, or for all if it is NULL. */
 coflow_error coflow_stop_serving_version(coflow_client* client, const char* service,
                                          const char* version, int64_t timeout_ns);
+/* As coflow_stop_serving_version in a callback: on any thread, it returns without waiting. */
+coflow_error coflow_retire_service(coflow_client* client, const char* service, const char* version,
+                                   int64_t timeout_ns);
 /* The version for which the handler must answer. It stays valid until `request` is answered. */
 coflow_error coflow_get_request_version(const coflow_request* request, const char** version);
 /* The id that the caller chose for the shard, or else its index. */

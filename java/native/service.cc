@@ -140,11 +140,11 @@ void Java_coflow_Native_updateService(JNIEnv* env, jclass, jlong client, jbyteAr
 }
 
 void Java_coflow_Native_stopServing(JNIEnv* env, jclass, jlong client, jbyteArray service,
-                                    jbyteArray version, jlong timeout_ns) {
+                                    jbyteArray version, jlong timeout_ns, jboolean may_wait) {
   RunNativeCall(env, [&] {
-    ThrowIfFailed(
-        env, coflow_stop_serving_version(ToPointer<coflow_client>(client), Text(env, service).Get(),
-                                         Text(env, version).Get(), timeout_ns));
+    const auto stop = may_wait != 0 ? coflow_stop_serving_version : coflow_retire_service;
+    ThrowIfFailed(env, stop(ToPointer<coflow_client>(client), Text(env, service).Get(),
+                            Text(env, version).Get(), timeout_ns));
   });
 }
 

@@ -10,6 +10,6 @@ With the fix of K1819, every worker would have waited like that handler.
 
 **Cause.** Cancel callbacks run on a thread of the Java library, which neither call took for a callback, so both waited for the handlers.
 
-**Fix.** On that thread, both start the stop on another thread and return.
+**Fix.** On that thread, neither waits for the handlers; see K1984.
 
 **Tests.** `LifetimeTest.cancelCallbackStopsTheServiceAndClosesTheClient`. Script: `clients/java_stop_in_cancel_callback_deadlocks`.

@@ -1,6 +1,6 @@
 # K1984: Java's `stopServing` in a cancel callback stops a later registration
 
-Status: open
+Status: fixed
 Severity: failed queries
 
 **Found by** the independent, model-run test of the fixes for the connectors.
@@ -11,4 +11,6 @@ did not answer; `serve` can throw "the service was stopped before its registrati
 **Cause.** Since the fix of K1820, `Client.stopRegistrations` only starts a thread when it runs in a cancel callback. That thread's native call can come after the application's
 later calls, and stops whatever has the service's name then.
 
-**Tests.** Script: `clients/java_stop_in_cancel_callback_removes_next_service`.
+**Fix.** The callback's own thread retires the registrations with `coflow_retire_service`, a new C function that never waits.
+
+**Tests.** `LifetimeTest.stopInACancelCallbackDoesNotAffectTheNextRegistration`. Script: `clients/java_stop_in_cancel_callback_removes_next_service`.

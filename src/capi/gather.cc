@@ -6,6 +6,7 @@
 
 #include "capi/call.h"
 #include "client/buffer.h"
+#include "client/client_impl.h"
 #include "client/service_runner.h"
 #include "ipc/payloads.h"
 
@@ -32,6 +33,12 @@ static_assert(COFLOW_MISS_NODE_LOST == static_cast<int>(MissReason::kNodeLost));
 
 coflow_bytes ViewBuffer(const Buffer& buffer) {
   return {buffer.GetBytes().data(), buffer.GetBytes().size()};
+}
+
+Result<> ValidateDrainTimeout(int64_t timeout_ns) {
+  if (timeout_ns >= 0) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "timeout_ns must not be negative, got {}",
+                   timeout_ns);
 }
 
 // Keeps a request's cancel callbacks from using their contexts once the request is freed. The mutex
@@ -356,13 +363,26 @@ coflow_error coflow_stop_serving_with_timeout(coflow_client* client, const char*
 coflow_error coflow_stop_serving_version(coflow_client* client, const char* service,
                                          const char* version, int64_t timeout_ns) {
   return RunCall({{"client", client}, {"service", service}}, [&]() -> Result<> {
-    if (timeout_ns < 0) {
-      return coflow::MakeError(coflow::ErrorCode::kInvalidArgument,
-                               "timeout_ns must not be negative, got {}", timeout_ns);
-    }
+    if (auto valid = coflow::ValidateDrainTimeout(timeout_ns); !valid) return valid;
     const coflow::Duration timeout(timeout_ns);
     version == nullptr ? client->client->StopServing(service, timeout)
                        : client->client->StopServingVersion(service, version, timeout);
+    return {};
+  });
+}
+
+coflow_error coflow_retire_service(coflow_client* client, const char* service, const char* version,
+                                   int64_t timeout_ns) {
+  return RunCall({{"client", client}, {"service", service}}, [&]() -> Result<> {
+    if (auto valid = coflow::ValidateDrainTimeout(timeout_ns); !valid) return valid;
+    auto& impl = coflow::Client::Impl::Get(*client->client);
+    if (impl.connection->GetDispatcher().IsInherited()) return {};
+    const coflow::Time deadline =
+        coflow::Clock::now() + std::min(coflow::Duration(timeout_ns), coflow::kMaxTimeout);
+    std::optional<std::string_view> selected_version;
+    if (version != nullptr) selected_version = version;
+    for (const auto& runner : impl.ListServices(service, selected_version))
+      runner->Retire(deadline);
     return {};
   });
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
@@ -198,6 +199,22 @@ class LifetimeTest extends ClusterFixture {
   }
 
   @Test
+  void cancelCallbacksRunInOrderEvenIfOneAnswers() throws Exception {
+    BlockingQueue<Request> requests = serveIntoQueue();
+    var future = caller.gather(createOptions());
+    Request request = requests.take();
+    BlockingQueue<Integer> order = new LinkedBlockingQueue<>();
+    request.addCancelCallback(() -> order.add(0));
+    request.addCancelCallback(() -> request.reply(new byte[0]));
+    request.addCancelCallback(() -> order.add(2));
+
+    future.cancel(false);
+
+    assertEquals(0, order.take());
+    assertEquals(2, order.take());
+  }
+
+  @Test
   void workerWaitsForARunningCancelCallback() throws Exception {
     CountDownLatch handlerStarted = new CountDownLatch(1);
     CountDownLatch callbackStarted = new CountDownLatch(1);
@@ -245,6 +262,28 @@ class LifetimeTest extends ClusterFixture {
     future.cancel(false);
 
     callbackEnded.await();
+  }
+
+  @Test
+  void stopInACancelCallbackDoesNotAffectTheNextRegistration() throws Exception {
+    for (int round = 0; round < 20; ++round) {
+      BlockingQueue<Request> requests = serveIntoQueue();
+      var future = caller.gather(createOptions());
+      Request request = requests.take();
+      CountDownLatch stopped = new CountDownLatch(1);
+      request.addCancelCallback(() -> {
+        server.stopServing(SERVICE);
+        stopped.countDown();
+      });
+      future.cancel(false);
+      stopped.await();
+
+      server.serve(SERVICE, nextRequest -> nextRequest.reply(encode("next")));
+
+      request.reply(new byte[0]);
+      assertEquals("next", decode(gatherOneReply(createOptions()).getPayload()));
+      server.stopServing(SERVICE);
+    }
   }
 
   @Test

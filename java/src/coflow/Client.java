@@ -150,13 +150,8 @@ public final class Client implements AutoCloseable {
   private void stopRegistrations(String service, byte[] version, Duration timeout) {
     byte[] name = encodeText("service", service);
     long timeoutNanos = convertDuration("timeout", timeout);
-    Runnable stop =
-        () -> handle.run(client -> Native.stopServing(client, name, version, timeoutNanos));
-    if (RequestHandle.isInCancelCallback()) {
-      // The native call would wait for a worker, which waits for this callback.
-      CompletableFuture.runAsync(stop, task -> new Thread(task, "coflow-stop").start());
-    } else {
-      stop.run();
-    }
+    // A worker waits for a running cancel callback, so that callback must not wait for the workers.
+    boolean mayWait = !RequestHandle.isInCancelCallback();
+    handle.run(client -> Native.stopServing(client, name, version, timeoutNanos, mayWait));
   }
 }

@@ -48,7 +48,8 @@ final class Native {
 
   static native void updateService(long client, byte[] service, byte[] update);
 
-  static native void stopServing(long client, byte[] service, byte[] version, long timeoutNanos);
+  static native void stopServing(
+      long client, byte[] service, byte[] version, long timeoutNanos, boolean mayWait);
 
   static native void retainRequest(long request);
 

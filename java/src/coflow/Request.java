@@ -124,10 +124,11 @@ public final class Request {
   }
 
   /**
-   * Runs {@code callback} once if the request is cancelled before it is answered. An answer
-   * withdraws a callback that has not started, and the handler's worker takes its next request only
-   * after a running one. All such callbacks of the process share one thread, so it must not block.
-   * If it throws, the request fails.
+   * Runs {@code callback} once if the request is cancelled before it is answered. The callbacks
+   * that a request has by then run in the order of their addition. An answer before the first one
+   * starts withdraws them, and the handler's worker takes its next request only after running ones.
+   * All such callbacks of the process share one thread, so it must not block. If it throws, the
+   * request fails.
    */
   public void addCancelCallback(Runnable callback) {
     requireNonNull("callback", callback);

@@ -2,6 +2,8 @@ package coflow;
 
 import java.lang.ref.Cleaner;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +32,7 @@ final class RequestHandle {
   private long address;
   // A cancel callback runs with the monitor of this future.
   private CompletableFuture<Void> cancellation;
+  private List<Runnable> cancelCallbacks; // Null until the first one is added.
   private Cleaner.Cleanable cleanable;
 
   RequestHandle(long address) {
@@ -90,8 +93,10 @@ final class RequestHandle {
       if (cancellation == null) {
         cancellation = new CompletableFuture<>();
         CANCELLATIONS.put(address, cancellation);
+        cancelCallbacks = new ArrayList<>();
         retained = retain();
       }
+      cancelCallbacks.add(callback);
       future = cancellation;
     }
     if (retained != 0) {
@@ -101,39 +106,42 @@ final class RequestHandle {
         Native.releaseRequest(retained);
       }
     }
-    future.thenRunAsync(() -> {
-      synchronized (future) {
-        if (!isAnswered()) {
-          callback.run();
+    future.thenRunAsync(() -> runCancelCallbacks(future), CANCELLATION_EXECUTOR);
   }
-}
-}, CANCELLATION_EXECUTOR);
-}
 
-/** Waits for a running cancel callback, and then clears the current thread's interrupt. */
-void clearInterrupt() {
-  CompletableFuture<Void> future;
-  synchronized (this) {
-    future = cancellation;
+  private void runCancelCallbacks(CompletableFuture<Void> future) {
+    synchronized (future) {
+      takeCancelCallbacks().forEach(Runnable::run);
+    }
   }
-  if (future == null) {
-    Thread.interrupted();
-    return;
-  }
-  synchronized (future) {
-    Thread.interrupted();
-  }
-}
 
-private synchronized boolean isAnswered() {
-  return address == 0;
-}
-
-/** The native library calls this method. */
-private static void handleCancellation(long address) {
-  CompletableFuture<Void> future = CANCELLATIONS.remove(address);
-  if (future != null) {
-    future.complete(null);
+  /** Waits for a running cancel callback, and then clears the current thread's interrupt. */
+  void clearInterrupt() {
+    CompletableFuture<Void> future;
+    synchronized (this) {
+      future = cancellation;
+    }
+    if (future == null) {
+      Thread.interrupted();
+      return;
+    }
+    synchronized (future) {
+      Thread.interrupted();
+    }
   }
-}
+
+  /** Returns the callbacks that have not started, in their order, or none after the answer. */
+  private synchronized List<Runnable> takeCancelCallbacks() {
+    List<Runnable> callbacks = address == 0 ? List.of() : List.copyOf(cancelCallbacks);
+    cancelCallbacks.clear();
+    return callbacks;
+  }
+
+  /** The native library calls this method. */
+  private static void handleCancellation(long address) {
+    CompletableFuture<Void> future = CANCELLATIONS.remove(address);
+    if (future != null) {
+      future.complete(null);
+    }
+  }
 }
