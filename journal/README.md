@@ -156,7 +156,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Stopping without a failed query](graceful-stop.md)
 - [A Dask shuffle over coflows](dask-shuffle.md)
 - [Hashing Dask's keys by their values](dask-key-hash.md)
-- [No trust in the partitioning that Dask claims](dask-partitioning.md)
+- [Which claims of a partitioning Dask may trust](dask-partitioning.md)
 - [The start of a `coflow` command](cli-start.md)
 - [Monitoring and explanations](monitoring.md)
 - [Timings in each reply](reply-timings.md)

@@ -1,4 +1,4 @@
-# Dask: no trust in a claimed partitioning
+# Dask: which claims of a partitioning to trust
 
 **Problem.** Dask omits a shuffle if the input claims to be partitioned by the key. K984, K1831 and K1910 each lost or repeated rows through such a claim.
 Three places read it: a merge, a reduction with `split_out` (group-by aggregates, `drop_duplicates`, `unique`, `value_counts`), and a group-by
@@ -14,12 +14,15 @@ that applies a function (`median`, `apply`, `transform`, `shift`). A claim can b
 
 **Options.**
 
-- Correcting each node that makes or forwards a claim. There are over forty, and a reader sees them before or after lowering, depending on the optimizer's pass.
-  The fix of K984 and the first check of merges each covered some of them, and left further cases.
-- **Chosen:** the three readers ignore every claim if the reader or any node of its input uses coflow (`_partitioning.py`). A query without coflow is planned as before.
+- Correcting each node so that a merge can trust it. A claim does not name its hash, and over forty nodes forward one.
+- Ignoring every claim. A group-by then shuffles again, which misaligns a `transform` (K1981), reorders a `shift` (K1982), and can use another method's hash (K1986).
+- **Chosen** (`_partitioning.py`): a merge matches two frames by hash, so it ignores every claim. A group-by needs only that equal keys share a partition, which holds
+  for any hash and after a `repartition` to fewer partitions, so it trusts a claim. A merge claims only what holds before and after lowering: nothing for a broadcast side, and no
+  label that names a column of the other side. Its claims are tuples, which `assign` and `rename` update correctly. A query without coflow is planned as before.
 
 Divisions remain trusted, because Dask has no plan without them. Of the method's nodes only a merge has known ones, and only if pandas keeps the index (K1911).
 
-**Cost.** A group-by after a shuffle or a merge on the same key shuffles again. An aggregate moves only its partial results; `median` and `apply` move every row a second time.
+**Cost.** A merge shuffles a side that is already partitioned by its key. A group-by that omits its shuffle has Dask's own defects, as under P2P: a `split_out` above the input's
+partition count yields fewer partitions than it declares, so a later `repartition` can raise `AssertionError` (seeds 197 and 687 of the chains, and a test that is expected to fail).
 
 **Tests.** `tests/python/test_dask_chains.py` compares seeded chains of group-bys, shuffles, merges and `drop_duplicates` with pandas, with mixed methods and key types.

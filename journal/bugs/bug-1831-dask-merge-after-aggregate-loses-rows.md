@@ -11,6 +11,6 @@ So did `median` and `drop_duplicates`. 0.6.0 returned all.
 **Cause.** The merge looked only for merges and shuffles by coflow in its input. A reduction that is not yet lowered also claims a partitioning, so Dask kept that
 side, partitioned by coflow's hash, and shuffled the other by its own.
 
-**Fix.** No operation of a query that uses coflow trusts such a claim. See [the decision](../dask-partitioning.md), which has the cost.
+**Fix.** No merge of a query that uses coflow trusts such a claim. See [the decision](../dask-partitioning.md), which has the cost.
 
 **Tests.** `test_random_chain_has_the_rows_of_pandas` and `test_query_has_the_rows_of_pandas`. Script: `connectors/dask_merge_after_aggregate_loses_rows`.

@@ -16,6 +16,6 @@ later than the merge, sees that claim, and aggregates each partition alone.
 The `BlockwiseMerge` of a shuffled join makes a false claim too. With `right_index=True` it claims the name of that index, which can be a column of the left
 side. That gave 28 groups in place of 7, but only after `optimize(fuse=False)`.
 
-**Fix.** No operation of a query that uses coflow trusts such a claim. See [the decision](../dask-partitioning.md), which has the cost.
+**Fix.** A merge claims nothing for a broadcast side, nor for a label that names a column of the other side. See [the decision](../dask-partitioning.md), which has the cost.
 
 **Tests.** `test_random_chain_has_the_rows_of_pandas` and `test_query_has_the_rows_of_pandas`. Script: `connectors/dask_aggregate_after_broadcast_repeats_groups`.

@@ -232,3 +232,62 @@ def test_query_has_the_rows_of_pandas() -> None:
     for name in names:
         actual = run_query(name, is_dask=True).compute()
         assert list_rows(actual) == list_rows(run_query(name, is_dask=False)), name
+
+
+def create_events() -> Any:
+    times = numpy.random.default_rng(1).permutation(ROW_COUNT)
+    return pandas.DataFrame({"key": times % 7, "group": times % 3, "value": times})
+
+
+@pytest.mark.usefixtures("dask_client")
+@pytest.mark.parametrize("step", ["merge", "shuffle", "drop_duplicates", "broadcast"])
+def test_transform_is_aligned_with_its_partitioned_input(step: str) -> None:
+    def subtract_sums(frame: Any, **options: Any) -> Any:
+        return frame.value - frame.groupby(KEY_COLUMNS).value.transform("sum", **options)
+
+    events = create_events()
+    pairs = events[KEY_COLUMNS].drop_duplicates()
+    with coflow.dask.configure_shuffles():
+        frame, other = (dask.dataframe.from_pandas(table, 4) for table in (events, pairs))
+        if step == "merge":
+            frame = frame.merge(other, on=KEY_COLUMNS)
+        elif step == "shuffle":
+            frame = frame.shuffle(KEY_COLUMNS, ignore_index=True)
+        elif step == "drop_duplicates":
+            frame = frame.drop_duplicates(KEY_COLUMNS, ignore_index=True)
+            events = events.drop_duplicates(KEY_COLUMNS)
+        else:
+            other = other.repartition(npartitions=2)
+            frame = frame.shuffle(KEY_COLUMNS)
+            frame = frame.merge(other, on=KEY_COLUMNS, how="left", broadcast=True)
+        actual = subtract_sums(frame, meta=("value", "int64")).compute()
+    assert sorted(actual) == sorted(subtract_sums(events))
+
+
+@pytest.mark.usefixtures("dask_client")
+def test_shift_after_shuffle_has_the_sorted_order() -> None:
+    events = create_events()
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(events, 4).sort_values("value").shuffle(["key"])
+        actual = frame.groupby(["key"]).value.shift(meta=("value", "float64")).compute()
+    expected = events.sort_values("value").groupby(["key"]).value.shift()
+    pandas.testing.assert_series_equal(actual.sort_index(), expected.sort_index())
+
+
+@pytest.mark.usefixtures("dask_client")
+def test_group_by_with_the_default_method_keeps_the_partitions_of_coflow() -> None:
+    # Dask's hash separates the equal keys 0.0 and -0.0.
+    keys = numpy.repeat([0.0, -0.0, 1.0, 2.0], ROW_COUNT)
+    table = pandas.DataFrame({"key": keys, "value": range(len(keys))})
+    frame = dask.dataframe.from_pandas(table, 4).shuffle(["key"], shuffle_method="coflow")
+    actual, expected = (rows.groupby(["key"]).value for rows in (frame, table))
+    assert sorted(actual.median().compute()) == sorted(expected.median())
+    assert sorted(actual.sum(split_out=3).compute()) == sorted(expected.sum())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Dask fails with every method")
+@pytest.mark.usefixtures("dask_client")
+def test_repartition_after_split_out_above_the_partition_count() -> None:
+    frame = dask.dataframe.from_pandas(create_events(), 2).shuffle(["key"], shuffle_method="coflow")
+    maxima = frame.groupby(["key"]).max(split_out=4).repartition(npartitions=2)
+    assert len(maxima.compute()) == create_events().key.nunique()

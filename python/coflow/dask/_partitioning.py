@@ -1,8 +1,9 @@
-"""Makes every operation of a query that uses coflow shuffle its input, whatever that input claims.
+"""Decides when an operation of a query that uses coflow can omit its shuffle.
 
-Dask omits the shuffle of a merge or a group-by if its input claims to be partitioned by the key
-(`unique_partition_mapping_columns_from_shuffle`). A claim does not name its hash, and Dask also
-makes it for broadcast joins and overwritten columns. See journal/dask-partitioning.md.
+Dask omits it if the input claims to be partitioned by the key
+(`unique_partition_mapping_columns_from_shuffle`). A claim does not name its hash, so a merge
+ignores it. A group-by needs only that equal keys share a partition, so it trusts the claim, and a
+merge makes only those that its plan fulfills. See journal/dask-partitioning.md.
 """
 
 from collections.abc import Callable
@@ -10,9 +11,10 @@ from typing import Any
 
 from dask.dataframe.dask_expr._expr import Expr
 from dask.dataframe.dask_expr._groupby import GroupByApply, _contains_index_name
-from dask.dataframe.dask_expr._merge import Merge
-from dask.dataframe.dask_expr._reductions import ApplyConcatApply
+from dask.dataframe.dask_expr._merge import BlockwiseMerge, BroadcastJoin, HashJoinP2P, Merge
 from dask.dataframe.dask_expr._shuffle import ShuffleBase
+
+_Claim = tuple[Any, ...]
 
 
 def _get_method(node: Any) -> Any:
@@ -22,18 +24,65 @@ def _get_method(node: Any) -> Any:
     return node.operand(name) if name in node._parameters else getattr(type(node), name, None)
 
 
-def _is_grouped_by_divisions(group_by: Any) -> bool:
-    frame = group_by.frame
+def _convert_to_claim(keys: Any) -> _Claim:
+    """Dask's `assign` and `rename` update a claim correctly only if it is a tuple."""
+    return tuple(keys) if isinstance(keys, (list, tuple)) else (keys,)
+
+
+def _get_claims(frame: Any) -> set[_Claim]:
+    return set(map(_convert_to_claim, frame.unique_partition_mapping_columns_from_shuffle))
+
+
+def _is_partitioned_by(frame: Any, keys: Any) -> bool:
+    return any(set(claim) <= set(keys) for claim in _get_claims(frame))
+
+
+def _find_side_claims(merge: Any, side: str, other_side: str) -> set[_Claim]:
+    """Returns the keys that partition the rows of `side` when they are joined."""
+    frame, keys = merge.operand(side), merge.operand(f"{side}_on")
+    if isinstance(merge, BlockwiseMerge) or merge._is_single_partition_broadcast:
+        is_broadcast = frame.npartitions < merge.operand(other_side).npartitions
+        return set() if is_broadcast else _get_claims(frame)
+    claim = _convert_to_claim(keys)
+    if isinstance(merge, BroadcastJoin) or (
+        not isinstance(merge, HashJoinP2P) and merge.is_broadcast_join
+    ):
+        # Lowering can still replace the broadcast with a shuffle, so the claim must hold for both.
+        is_repartitioned = not isinstance(merge, BroadcastJoin) and merge.operand("_npartitions")
+        if side == merge.broadcast_side or is_repartitioned or not _is_partitioned_by(frame, claim):
+            return set()
+    # Rows without a match have a null key in every partition. Dask's `apply` shuffles those of a
+    # scalar key, but not those of a list.
+    has_null_keys = merge.how in ("outer", other_side) and merge.left_on != merge.right_on
+    return set() if has_null_keys and not isinstance(keys, list) else {claim}
+
+
+def _find_merge_claims(merge: Any) -> set[_Claim]:
+    key_pairs = zip(_convert_to_claim(merge.left_on), _convert_to_claim(merge.right_on))
+    shared_keys = {left for left, right in key_pairs if left == right and left is not None}
+    claims: set[_Claim] = set()
+    for side, other_side, suffix in zip(("left", "right"), ("right", "left"), merge.suffixes):
+        # Any other label is missing from the result, or names a column of the other side.
+        labels = set(merge.operand(side).columns)
+        if suffix:
+            labels -= set(merge.operand(other_side).columns)
+        labels |= shared_keys
+        claims.update(filter(labels.issuperset, _find_side_claims(merge, side, other_side)))
+    return claims
+
+
+def _are_groups_partitioned(group_by: Any) -> bool:
+    frame, keys = group_by.frame, group_by.by
+    if not any(isinstance(key, Expr) for key in keys) and _is_partitioned_by(frame, keys):
+        return True
     return all(division is not None for division in frame.divisions) and any(
-        _contains_index_name(frame._meta.index.name, key) for key in group_by.by
+        _contains_index_name(frame._meta.index.name, key) for key in keys
     )
 
 
 def register_partitioning_checks(is_selected: Callable[[str | None], bool]) -> None:
-    """Wraps all three readers of a claim. None is cached, because the default method can change."""
+    """No replaced property is cached, because the default method can change."""
     is_builtin_partitioned = Merge._on_condition_already_partitioned
-    needs_builtin_reduction_shuffle = ApplyConcatApply.need_to_shuffle.func
-    needs_builtin_apply_shuffle = GroupByApply.need_to_shuffle.func
 
     def uses_coflow(expression: Any) -> bool:
         methods = {_get_method(node) for node in expression.find_operations(Expr)}
@@ -42,14 +91,20 @@ def register_partitioning_checks(is_selected: Callable[[str | None], bool]) -> N
     def is_partitioned(merge: Any, frame: Any, keys: Any) -> bool:
         return is_builtin_partitioned(merge, frame, keys) and not uses_coflow(merge)
 
-    def needs_reduction_shuffle(reduction: Any) -> bool:
-        return needs_builtin_reduction_shuffle(reduction) or uses_coflow(reduction)
+    def replace_property(node_class: Any, name: str, compute_value: Callable[[Any], Any]) -> None:
+        builtin = vars(node_class)[name]
+        compute_builtin = builtin.fget if isinstance(builtin, property) else builtin.func
 
-    def needs_apply_shuffle(group_by: Any) -> bool:
-        if uses_coflow(group_by):
-            return not _is_grouped_by_divisions(group_by)
-        return bool(needs_builtin_apply_shuffle(group_by))
+        def get_value(node: Any) -> Any:
+            return compute_value(node) if uses_coflow(node) else compute_builtin(node)
+
+        setattr(node_class, name, property(get_value))
 
     Merge._on_condition_already_partitioned = is_partitioned
-    ApplyConcatApply.need_to_shuffle = property(needs_reduction_shuffle)
-    GroupByApply.need_to_shuffle = property(needs_apply_shuffle)
+    for merge_class in (Merge, BlockwiseMerge):
+        replace_property(
+            merge_class, "unique_partition_mapping_columns_from_shuffle", _find_merge_claims
+        )
+    replace_property(
+        GroupByApply, "need_to_shuffle", lambda group_by: not _are_groups_partitioned(group_by)
+    )
