@@ -1,6 +1,6 @@
 # K1991: A host that is in removed_host_ids when a bulk coflow ends learns of the end only at the deadline
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the fixes for undone removals.
@@ -15,7 +15,8 @@ flows and their copies keep their quota. With the partition alone, all these cal
 and that host, whose own file never changed, asks only at the deadline (`SentCoflow::Acknowledge`, `CoflowView::ScheduleNextQuery`). A sender escapes once, because its first silent receiver makes it query the lead. After that
 `RegisterAtLead` finds `is_watching` set.
 
-**Fix** Suspend the announcements of a bulk coflow as well, until their expiry or for `copy_retention`.
+**Fix** The announcement of an ending is suspended as well, until its expiry or for `copy_retention`. After a longer removal, the host still learns of the end only at the deadline.
 
-**Tests** `tests/reproductions/history/undone_removal_of_sender_hangs_send.py`: broken in 6 of 6 runs with a removal of 0.3 to 3 s or with `--outage 8`; the control held in 2 of 2.
-`undone_removal_of_receiver_hides_miss.py`: broken in 2 of 2; the control held.
+**Cost** The lead and the receivers keep such an announcement for a removed host, as they do for a silent one.
+
+**Tests** `RevokedReportTest.ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheUndo`, `history/undone_removal_of_sender_hangs_send`, `history/undone_removal_of_receiver_hides_miss`.

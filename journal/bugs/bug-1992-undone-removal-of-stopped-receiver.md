@@ -17,4 +17,9 @@ If the daemon was idle for 15 s before the kill, or only cut off, `Read` returns
 
 **Fix** An erasure by a deputy (`deputy_erased_version_`) should not apply to a directory that was never restored, whose log has each of the owner's own erasures.
 
+**Tried** Both comparisons skipped the erasure if `WitnessGroup::IsOwnerNamed` and the set's epoch differed from that of its `erased_version`. The script then held, but a rollback to a snapshot undid a release in
+`MembershipTest.ReleaseOutlivesTheWitnessesOfAnAbsentReceiverWithoutFacts`, `ReleaseOutlivesUnnoticedLossesOfAllWitnesses` and `ReleaseOutlivesTheDisksOfAllVoters`. A snapshot keeps the directory id, and the epochs also differ
+once a deputy has replaced a witness after the owner's own erasure. So the set must record who has erased the facts, which changes the wire and disk formats. `OrphanTest.ReceiverThatReturnsLongAfterItsRemovalErasesNothing`
+and `OrphanTest.CrashDuringTheCatchUpAfterARemovalErasesNothing` expect the orphans of this bug, and must change with a fix.
+
 **Tests** `tests/reproductions/history/undone_removal_of_stopped_receiver_loses_flows.py`: broken with SIGKILL and with `--clean`, and on 0.7.0; the control and `--idle 15` held. A randomized load has shown it on two hosts.

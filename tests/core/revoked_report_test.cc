@@ -379,5 +379,53 @@ TEST_F(RevokedReportTest, ListOfMissingFlowsCountsOnlyWithItsManifest) {
   }
 }
 
+// K1990.
+TEST_F(RevokedReportTest, ReleaseOfAFlowSurvivesARestartAndAnUndoneRemovalOfTheLead) {
+  for (const bool restarts_again : {false, true}) {
+    SCOPED_TRACE(restarts_again);
+    SetUp();
+    coflow = Create(kLead, {.timeout = 2s,
+                            .finish_late = true,
+                            .flows = {{0, kReceiver, kSender}, {1, kReceiver, kLastSender}}});
+    Open(coflow);
+    SendFlow(0, 100);
+    cluster->RunFor(1s);
+    cluster->GetFabric().Partition({kLead});
+    ASSERT_THAT(ReadVerified(coflow, kReceiver, 100, /*allow_unknown_status=*/true),
+                ElementsAre(0));
+    ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec, {0}})), std::nullopt);
+    Restart(kReceiver);
+    cluster->RunFor(3s);
+    RemoveLeadAt(kReceiver, 6s);
+    if (restarts_again) {
+      Restart(kReceiver);
+      cluster->RunFor(3s);
+    }
+    UndoRemoval();
+    cluster->GetFabric().HealPartitions();
+    cluster->RunFor(10s);
+    SendFlow(0, 100);
+    ASSERT_EQ(GetError(SendFlow(1, 100)), std::nullopt);
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, 100), ElementsAre(1));
+  }
+}
+
+// K1991.
+TEST_F(RevokedReportTest, ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheUndo) {
+  coflow = Create(
+      kLead, {.timeout = 600s, .flows = {{0, kReceiver, kSender}, {1, kReceiver, kLastSender}}});
+  Open(coflow);
+  SendFlow(0);
+  const Log read = GetHost(kReceiver).Submit(ReadRequest{coflow.spec});
+  cluster->RunFor(2s);
+  cluster->GetFabric().Partition({kReceiver});
+  cluster->OmitMembersAt(kLead, {kReceiver}, /*is_declared=*/true);
+  ASSERT_EQ(GetError(GetHost(kLead).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(8s);
+  UndoRemoval();
+  cluster->GetFabric().HealPartitions();
+  EXPECT_TRUE(cluster->RunUntil([&] { return read->GetLast<FlowData>() != nullptr; }, 30s));
+}
+
 }  // namespace
 }  // namespace coflow

@@ -198,7 +198,15 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
     // Nothing shows that the flows of an earlier incarnation were not released.
     if (holding.state == HoldingState::kSuspended || outcome.IsSuccess()) {
       holding.is_orphaned |= outcome.IsSuccess() && !holding.spec.recomputable;
+      // If the coflow goes on, these entries keep its released flows from being delivered again.
+      std::vector<ManifestFlow> released_flows;
+      if (!outcome.IsFinal(holding.spec) && !holding.is_orphaned) {
+        for (const ManifestFlow& flow : holding.manifest->GetFlows()) {
+          if (flow.state == FlowState::kReleased) released_flows.push_back(flow);
+        }
+      }
       DiscardManifest(holding);
+      for (const ManifestFlow& flow : released_flows) holding.manifest->AddFlow(flow);
       holding.missing_flows.reset();
     }
     holding.storage.FlushBatch();

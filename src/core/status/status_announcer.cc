@@ -45,13 +45,14 @@ void StatusAnnouncer::HandleTimeout(Id id) {
 }
 
 // A new host with the id of a removed one gets its manifests for copy_retention, and then needs
-// their outcomes.
+// their outcomes. So does a host that is listed again, which queries the lead only at the deadline.
 bool StatusAnnouncer::UpdateRemoval(HostId host, Announcement& announcement) {
   if (services_.options.membership->IsRemoved(host)) {
     announcement.retry.Stop();
     announcement.removal_time = std::min(announcement.removal_time, services_.now);
-    return announcement.expiry != kNever ||
-           services_.now >= announcement.removal_time + services_.options.copy_retention;
+    if (announcement.expiry != kNever && !announcement.frame.outcome.HasEnded()) return true;
+    return services_.now >= std::min(announcement.expiry,
+                                     announcement.removal_time + services_.options.copy_retention);
   }
   if (std::exchange(announcement.removal_time, kNever) != kNever)
     announcement.retry.AwaitAnswer(host, services_.AddJitter(kSweepInterval / 5),
