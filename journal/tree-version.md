@@ -47,7 +47,10 @@ That alone gave every query to a canary with one more shard (U34), and a sibling
 
 A reply that some version would not suit overrides the provisional ones, and the gather starts again, once. At first any reply with two suitable versions was provisional, which lost shards to a third in 2 of 5,000 seeds. A handler whose second gather needs the other version runs again likewise.
 The costs, only while a service has several versions with a weight: replies of aggregators reach the caller together, at the latest after twice the time of the first or 20 ms more, and a sibling that is later still must follow the others.
-While the drawn version lacks a shard, its share of the queries runs twice. A version with fewer shards takes part only if it has the higher weight, or is older and fits the estimated demand, so that a half-deployed canary costs nothing.
+While the drawn version lacks a shard, its share of the queries runs twice.
+
+For U34, a version with fewer shards also took part if it had the higher weight or was older, and the lead started again with the widest if a sibling was slow. That was undone. Each repair left another tree that lost a served shard
+or missed (K1961, K2000, K2004, K2008, K2009), which is worse than an ignored weight. A nested gather cannot know what later gathers of its tree will need.
 
 ## Services without versions
 
@@ -128,7 +131,6 @@ Holding replies for a share of the timeout gave nothing to a caller that stops a
 | Choice | While a sibling has not replied | Why |
 |---|---|---|
 | Another version would do, or `""` | The replies are released | Few siblings are unable to follow |
-| A narrower version | The gather starts again with the flag. Past a quarter of the timeout, it waits as in the next row | The widest version is always right. The cost is a second run, and that the canary gets these queries |
 | A host's own version | It waits for three quarters of the timeout | With the flag, one slow host would bring K1763 back |
 
 ## Members of 0.6.0

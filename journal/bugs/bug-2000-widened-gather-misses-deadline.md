@@ -1,6 +1,6 @@
 # K2000: A wider canary makes a root discard a gather that would have completed in time
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -11,4 +11,6 @@ All complete if the canary has two shards, and with 0.7.0.
 **Cause.** The fix of K1961. `Gather::CanWidenVersion` takes it that a second run ends in time if the wait for the first reply's siblings ends in the first quarter of the timeout. It does not know how long those
 siblings take, and `EndTentativeReplies` discards their running calls. No conflict has occurred, so the backoff of 15 s never starts, and every query that draws `v1` does the same.
 
-**Tests.** Script: `operations/widened_gather_misses_deadline`.
+**Fix** The fix of U34 [is undone](../tree-version.md#coverage), so a nested gather again draws only among the widest versions.
+
+**Tests** `tests/reproductions/operations/widened_gather_misses_deadline.py`. In CI, the expected failures of U34 show that no narrower version is drawn.

@@ -1,6 +1,6 @@
 # K2004: A tree that starts again with a wider version uses a service without that version
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -11,4 +11,6 @@ Severity: wrong answer
 **Cause.** The fix of K1961. `Gather::EndTentativeReplies` starts again with `forbids_partial_version`, in order to get the widest version. The same flag makes `ReadCallAddress` answer without a version on each host
 that has both kinds. `journal/tree-version.md` names that as the reason not to set the flag for a slow host.
 
-**Tests.** Script: `operations/widened_tree_skips_version_by_host`.
+**Fix** The fix of U34 [is undone](../tree-version.md#coverage), so a nested gather again draws only among the widest versions.
+
+**Tests** `tests/reproductions/operations/widened_tree_skips_version_by_host.py`. In CI, the expected failures of U34 show that no narrower version is drawn.

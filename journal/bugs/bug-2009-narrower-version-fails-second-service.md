@@ -1,6 +1,6 @@
 # K2009: A narrower version of one service makes a served shard of a second service absent
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -10,4 +10,6 @@ get `kNotFound` for that shard, although `v2` covers the whole tree (V6). With 0
 
 **Cause.** The first gather draws the narrower `v1`. `ChooseVersion` looks for a `better_version` only for `drawn_service`, so the gather of `documents` takes `v1` as required, and the handler does not run again.
 
-**Tests.** Script: `operations/narrower_version_fails_second_service`.
+**Fix** The fix of U34 [is undone](../tree-version.md#coverage), so a nested gather again draws only among the widest versions.
+
+**Tests** `tests/reproductions/operations/narrower_version_fails_second_service.py`. In CI, the expected failures of U34 show that no narrower version is drawn.

@@ -25,7 +25,6 @@ enum class VersionFinality : uint8_t {
   kFinal,
   kProvisional,  // Another version would have suited the call too.
   kPartial,      // It is a host's version of a service, which other hosts may not have yet.
-  kNarrower,     // The version has fewer shards than another, which would have suited the call too.
 };
 
 // A tree has at most one version, and binds each service to that version or to none. Both only ever

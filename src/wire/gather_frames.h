@@ -281,7 +281,7 @@ struct ReplyFrame {
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
                   payload.size() <= size - ungranted_size &&
-                  registration <= RegistrationKind::kAny && finality <= VersionFinality::kNarrower);
+                  registration <= RegistrationKind::kAny && finality <= VersionFinality::kPartial);
   }
 };
 

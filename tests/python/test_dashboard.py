@@ -122,13 +122,18 @@ def test_every_query_has_data_and_shows_the_planted_faults(cluster, prometheus, 
         has_services = len(prometheus.query_panel("On time by service")) == 5
         return has_services and prometheus.query_panel("Stuck workers") == {"": 1}
 
+    def shows_slow_handler():
+        load()
+        return f"{first_shard} slow" in prometheus.query_panel("Handler time, p99")
+
+    _, first_shard, second_shard = prometheus.targets
     wait_until(shows_every_service)
+    wait_until(shows_slow_handler)  # A rate needs two scrapes of that host too.
     deadline = time.monotonic() + TIMEOUT
     while empty_queries := list_empty_queries():
         assert time.monotonic() < deadline, empty_queries
         load()
 
-    _, first_shard, second_shard = prometheus.targets
     query = prometheus.query_panel
     successes = {"search": 1, "slow": 1, "partial": 1, "failing": 0, "stuck": 0}
     assert query("On time by service") == pytest.approx(successes)

@@ -323,25 +323,17 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
 
 Time Gather::GetCommitTime() const {
   if (phase_ == Phase::kEnded || delivered_bytes_ > kMaxTentativeBytes) return Time::min();
-  // A later sibling may be unable to follow, so these wait unless there is time to start again.
-  const VersionFinality finality = version_.GetTentativeFinality();
-  if (finality == VersionFinality::kPartial ||
-      (finality == VersionFinality::kNarrower && !CanWidenVersion())) {
+  // A later sibling may be unable to follow.
+  if (version_.GetTentativeFinality() == VersionFinality::kPartial)
     return request_.deadline - request_.timeout / 4;
-  }
   return std::min(tentative_expiry_, GetStartTime() + request_.timeout / 2);
-}
-
-bool Gather::CanWidenVersion() const {
-  return version_.GetTentativeFinality() == VersionFinality::kNarrower &&
-         tentative_expiry_ <= GetStartTime() + request_.timeout / 4;
 }
 
 void Gather::EndTentativeReplies() {
   const bool is_full = version_.GetTentativeFinality() >= VersionFinality::kPartial &&
                        delivered_bytes_ > kMaxTentativeBytes;
   // A shard that is still to reply may need another version.
-  if ((is_full || CanWidenVersion()) && phase_ != Phase::kEnded && GetUnannouncedCount() > 0) {
+  if (is_full && phase_ != Phase::kEnded && GetUnannouncedCount() > 0) {
     version_.GetSharedTree()->forbids_partial_version = true;
     version_.DiscardReplies();
   } else if (version_.CommitReplies()) {

@@ -137,8 +137,6 @@ class Gather final : private InboundGroup {
   bool AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame);
   // Until then the results of tentative replies wait for the other shards; see GatherVersion.
   [[nodiscard]] Time GetCommitTime() const;
-  // Whether they have a narrower version, and a run with the widest would end in time.
-  [[nodiscard]] bool CanWidenVersion() const;
   // Commits them, or starts the gather again.
   void EndTentativeReplies();
   // Ends the gather without them, and has it run again unless its time is up or it is cancelled.

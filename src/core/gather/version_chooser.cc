@@ -120,8 +120,7 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
   std::optional<std::string> version = request.served_version;
   if (!version) version = FindRequiredVersion(directory, service, key, request, tree, has_versions);
   const auto make_draw = [&] {
-    return VersionDraw(services, directory, selector, *service, request,
-                       /*admits_narrower_versions=*/!shared_tree.forbids_partial_version);
+    return VersionDraw(services, directory, selector, *service, request);
   };
   VersionFinality finality = VersionFinality::kFinal;
   if (!version) {

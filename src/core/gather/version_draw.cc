@@ -79,7 +79,7 @@ size_t VersionReplicas::CountShards() const {
 
 VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
                          ReplicaSelector& selector, const ServiceEntry& service,
-                         const GatherRequest& request, bool admits_narrower_versions)
+                         const GatherRequest& request)
     : services_(services), request_(request) {
   std::vector<uint64_t> ids = request.shard_ids;
   std::ranges::sort(ids);
@@ -113,42 +113,17 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
   }
   if (!request.shedding_rank) return;
   AddSiblingCoverage((request.sibling_count - 1) * ids.size());
-  if (admits_narrower_versions) AdmitNarrowerVersions();
 }
 
 // The siblings of a nested gather need other shards of the same version: about as many as this one
 // each, and from the same range of ids. A version that no running host serves has none for them.
 void VersionDraw::AddSiblingCoverage(size_t sibling_shard_count) {
   const VersionEntry& best = *FindBest().entry;
-  for (auto& [name, entry, coverage, is_narrower] : candidates_) {
+  for (auto& [name, entry, coverage] : candidates_) {
     if (coverage.served_count > 0 ? coverage.reachable_count == 0 : !HaveCommonShard(best, *entry))
       continue;
     coverage.tree_count +=
         std::min(coverage.total_count - coverage.served_count, sibling_shard_count);
-  }
-}
-
-// A version with fewer shards than the best is usually still being deployed. But the siblings may
-// not need the shards that it lacks, if it has the higher weight, or is older and has as many as
-// they probably need. If one does need them, its reply makes the lead start again; see
-// GatherVersion.
-void VersionDraw::AdmitNarrowerVersions() {
-  const Candidate best = FindBest();
-  for (auto& [name, entry, coverage, is_narrower] : candidates_) {
-    const bool is_established = GetDrawWeight(*entry) > GetDrawWeight(*best.entry) ||
-                                (entry->last_new_shard_time < best.entry->last_new_shard_time &&
-                                 coverage.tree_count == best.coverage.tree_count);
-    if (!is_established || !coverage.has_weight ||
-        coverage.reachable_count != best.coverage.reachable_count ||
-        coverage.served_count != best.coverage.served_count ||
-        coverage.verified_count < best.coverage.verified_count ||
-        coverage.total_count >= best.coverage.total_count) {
-      continue;
-    }
-    const bool is_propagated = coverage.is_propagated;
-    coverage = best.coverage;
-    coverage.is_propagated = is_propagated;
-    is_narrower = true;
   }
 }
 
@@ -163,7 +138,7 @@ VersionDraw::Outcome VersionDraw::Draw() const {
   double total_weight = 0;
   size_t weighted_count = 0;
   size_t suitable_count = 0;
-  for (const auto& [name, entry, coverage, is_narrower] : candidates_) {
+  for (const auto& [name, entry, coverage] : candidates_) {
     if (coverage == best) total_weight += GetDrawWeight(*entry);
     if (coverage.has_weight != best.has_weight) continue;
     ++weighted_count;
@@ -176,7 +151,6 @@ VersionDraw::Outcome VersionDraw::Draw() const {
     drawn = &candidate;
     position -= GetDrawWeight(*candidate.entry);
   }
-  if (drawn->is_narrower) return {*drawn->name, VersionFinality::kNarrower};
   const bool is_provisional = suitable_count > 1 && suitable_count == weighted_count;
   return {*drawn->name, is_provisional ? VersionFinality::kProvisional : VersionFinality::kFinal};
 }

@@ -37,8 +37,7 @@ class VersionDraw {
   };
 
   VersionDraw(NodeServices& services, const Directory& directory, ReplicaSelector& selector,
-              const ServiceEntry& service, const GatherRequest& request,
-              bool admits_narrower_versions);
+              const ServiceEntry& service, const GatherRequest& request);
 
   [[nodiscard]] Outcome Draw() const;
   // The distinct shards of the gather that `version` has on hosts that respond.
@@ -65,14 +64,12 @@ class VersionDraw {
     const std::string* name = nullptr;
     const VersionEntry* entry = nullptr;
     Coverage coverage;
-    bool is_narrower = false;  // See AdmitNarrowerVersions.
   };
 
   [[nodiscard]] const Candidate& FindBest() const {
     return *std::ranges::max_element(candidates_, {}, &Candidate::coverage);
   }
   void AddSiblingCoverage(size_t sibling_shard_count);
-  void AdmitNarrowerVersions();
 
   NodeServices& services_;
   const GatherRequest& request_;
