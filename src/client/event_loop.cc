@@ -69,6 +69,8 @@ void EventDispatcher::Run(bool is_spare) {
 void EventDispatcher::HandleEvents(bool should_wait) {
   std::array<epoll_event, 128> events;
   if (should_wait) working_set_.UpdateIfDue([this](CacheLineList& list) { ListHotState(list); });
+  // A handler can post a task while it lists its state, and this thread sends itself no signal.
+  should_wait = should_wait && tasks_.IsEmpty();
   const int event_count =
       epoll_wait(epoll_.Get(), events.data(), events.size(), should_wait ? -1 : 0);
   if (should_wait) working_set_.Prefetch();
