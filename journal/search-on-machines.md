@@ -88,3 +88,9 @@ The [performance page](../docs/performance-machines.md) has the figures. This cl
 
 On quiet machines, commit 6d9d10a0 had 96.5% to 97.3% on time with three replicas, against bare UDP's 95.3% to 97.5%. With one it had 90.6% to 93.1%, against 94.1% to 96.8%.
 Its `search` had 89% and 93% of the gathers on time, 43% at twice the rate and 0.8% at five times.
+
+## The seventh question
+
+The control traffic is now bounded, and earlier runs of `search` probably included a new cluster's search for witnesses. If the load starts only when every host has its witnesses, in which phase is the time of a gather spent,
+what is its last shard waiting for, and which evidence gets feasible gathers shed? One machine has neither a tunnel that eight hosts share, nor a hypervisor that delays a quarter of the machines,
+and only on 2,000 hosts does a gather meet a small part of the slow ones.
