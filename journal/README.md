@@ -103,6 +103,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Erasure needs evidence](erasure-evidence.md)
 - [The review of copies](orphan-review.md)
 - [The losses for which no host has evidence](undetectable-rollbacks.md)
+- [Undone removals](undone-removals.md)
 - [Copies in two racks](copies-in-two-racks.md)
 - [One condition for reports and receipts](revocable-reports.md)
 - [A lease for reads](read-lease.md)

@@ -62,7 +62,6 @@ These come from reading the code, and have no test yet.
 - A nested gather by host that fails seems to bind `""` for its service. The alias of a version of over 55 characters is truncated.
 - The package's `postinst` starts a stopped daemon during an upgrade. `doctor` skips joiners while its directory loads.
 - The `shards` campaign exempts a later phase's nested use of the root's service, which hides K2002. It should exempt only the root's tier.
-- `Manifest::RemoveAbsentFlows` also removes released entries while absent flows remain, so it could forget a release.
 
 ## The independent check
 

@@ -14,6 +14,6 @@ On 0.7.0 the coflow of this script does not go on after the undo, so nothing is 
 **Cause** By the code. The restart suspends the holding, with a manifest that has the released entries. The removal closes it, and `Inventory::RecordOutcome` discards the manifest of a suspended holding,
 releases included, as if no list could follow. `ResumeHolding` then opens the empty manifest.
 
-**Fix** The new manifest keeps the released entries while the outcome is not final. [K1990b](bug-1990b-release-of-absent-flow-during-removal.md) remains.
+**Fix** The new manifest keeps the released entries while the outcome is not final. [K1990b](bug-1990b-release-of-absent-flow-during-removal.md) had another cause.
 
 **Tests** `RevokedReportTest.ReleaseOfAFlowSurvivesARestartAndAnUndoneRemovalOfTheLead`, `history/undone_removal_forgets_released_flow`.

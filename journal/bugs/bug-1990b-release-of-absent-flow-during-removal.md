@@ -1,6 +1,6 @@
 # K1990b: A flow that is released before it arrives, while the lead is removed, is delivered after the undo
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the fixes for undone removals, with [K1990](bug-1990-undone-removal-forgets-released-flow.md).
@@ -10,6 +10,7 @@ With a lead that is only silent, that `Release` fails with "nothing was released
 
 **Cause** By the code. `Readers::CheckReleasedFlows` accepts any id once the holding `HasOutcome`, and `Inventory::ResumeHolding` resets `unreleased_missing_flows`.
 
-**Fix**, not tried. Record the release of an absent flow so that it outlives the resumption. A refusal while `IsClosedWithoutLead` is simpler, but would last for the whole retention if the removal is permanent.
+**Fix** That release makes the closing final, in the receiver's fact. If the removal is undone, the coflow misses, as it does after the release of the whole holding. A bulk coflow without `finish_late` had the bug too.
+See [undone removals](../undone-removals.md).
 
-**Tests** `tests/reproductions/history/undone_removal_forgets_released_flow.py --absent` is expected to fail.
+**Tests** `RevokedReportTest.FlowThatIsReleasedBeforeItArrivesIsNotDeliveredAfterAnUndoneRemoval`, `history/undone_removal_forgets_released_flow.py --absent`.

@@ -15,8 +15,8 @@ flows and their copies keep their quota. With the partition alone, all these cal
 and that host, whose own file never changed, asks only at the deadline (`SentCoflow::Acknowledge`, `CoflowView::ScheduleNextQuery`). A sender escapes once, because its first silent receiver makes it query the lead. After that
 `RegisterAtLead` finds `is_watching` set.
 
-**Fix** The announcement of an ending is suspended as well, until its expiry or for `copy_retention`. After a longer removal, the host still learns of the end only at the deadline.
+**Fix** The announcement of an ending is suspended as well, until its expiry or for `copy_retention`. During a longer removal a deputy replaces the host, which queries its leads once it is elected again.
 
 **Cost** The lead and the receivers keep such an announcement for a removed host, as they do for a silent one.
 
-**Tests** `RevokedReportTest.ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheUndo`, `history/undone_removal_of_sender_hangs_send`, `history/undone_removal_of_receiver_hides_miss`.
+**Tests** `RevokedReportTest.ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheUndo`, `ReceiverGetsTheMissAfterARemovalBeyondCopyRetention`, `history/undone_removal_of_sender_hangs_send`, `history/undone_removal_of_receiver_hides_miss`.

@@ -1,6 +1,6 @@
 # K1992: A receiver that was down during an undone removal erases the manifests on its intact disk
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the fixes for undone removals.
@@ -15,11 +15,8 @@ If the daemon was idle for 15 s before the kill, or only cut off, `Read` returns
 **Cause** By the code. The deputy leaves the witnesses' watermark in the set as `erased_version`. The owner saves its own watermark lazily (`kWatermarkSaveInterval`), and a clean stop does not save it. So after the start it is below `erased_version`, and
 `FactLog::EraseObsoleteFacts` erases every fact up to that version, also those far below the stored watermark. `FinishMerge` calls it before `AddRewrites`, so the fix of K1945 finds nothing to rewrite. `HandleScanEnd` makes the same comparison.
 
-**Fix** An erasure by a deputy (`deputy_erased_version_`) should not apply to a directory that was never restored, whose log has each of the owner's own erasures.
+**Fix** The witnesses keep the last version that the owner has synced. A disk that has it is current, and keeps the facts that a deputy has erased; see [undone removals](../undone-removals.md), which also has the attempt that failed.
 
-**Tried** Both comparisons skipped the erasure if `WitnessGroup::IsOwnerNamed` and the set's epoch differed from that of its `erased_version`. The script then held, but a rollback to a snapshot undid a release in
-`MembershipTest.ReleaseOutlivesTheWitnessesOfAnAbsentReceiverWithoutFacts`, `ReleaseOutlivesUnnoticedLossesOfAllWitnesses` and `ReleaseOutlivesTheDisksOfAllVoters`. A snapshot keeps the directory id, and the epochs also differ
-once a deputy has replaced a witness after the owner's own erasure. So the set must record who has erased the facts, which changes the wire and disk formats. `OrphanTest.ReceiverThatReturnsLongAfterItsRemovalErasesNothing`
-and `OrphanTest.CrashDuringTheCatchUpAfterARemovalErasesNothing` expect the orphans of this bug, and must change with a fix.
+**Cost** About 11 bytes in each WitnessWrite, and one more such frame after a `Release`, at most five times a second. The fix holds once the owner and its witnesses are upgraded.
 
-**Tests** `tests/reproductions/history/undone_removal_of_stopped_receiver_loses_flows.py`: broken with SIGKILL and with `--clean`, and on 0.7.0; the control and `--idle 15` held. A randomized load has shown it on two hosts.
+**Tests** `OrphanTest.ReceiverWithAnIntactDiskKeepsItsManifestsAfterAnUndoneRemoval`, `RollbackDuringAnUndoneRemovalUndoesNoRelease`, `history/undone_removal_of_stopped_receiver_loses_flows`.

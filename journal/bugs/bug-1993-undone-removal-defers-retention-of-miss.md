@@ -1,6 +1,6 @@
 # K1993: A receiver that restarts after an undone removal of its lead does not record the miss
 
-Status: open
+Status: fixed
 Severity: leaked quota
 
 **Found by** the independent, model-run test of the fixes for undone removals.
@@ -15,6 +15,6 @@ Severity: leaked quota
 `UpdateLeadRemoval` then creates a view that is finished from the start, so its `QueryLead` sends nothing, and nothing copies the outcome of a view in `closed_views_` to the holding.
 The holding stays `IsClosedWithoutLead` with an `open_count` of 0, whose retention the fix of K1943 defers.
 
-**Fix** Record the outcome of a finished view in `closed_views_`.
+**Fix** A receiver [follows the listed lead](../undone-removals.md) of every holding that it has closed without it, and records the outcome of that view. The retention starts then.
 
-**Tests** `tests/reproductions/history/undone_removal_defers_retention_of_miss.py`: broken in 5 of 5 runs; the control and 0.7.0 held in 2 of 2 each.
+**Tests** `RevokedReportTest.ReceiverThatIsDownAtTheEndOfARemovalRecordsTheMiss`, `history/undone_removal_defers_retention_of_miss`.

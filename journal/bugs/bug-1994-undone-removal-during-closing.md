@@ -1,6 +1,6 @@
 # K1994: A receiver never resumes a coflow if the removal of its lead is undone while it closes it
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the fixes for undone removals.
@@ -13,6 +13,6 @@ Severity: hang
 **Cause** By the code. `CoflowView::HandleMembership` reopens the view, but `ReceivedCoflow::CloseSlice` goes on, and records an unknown outcome after the undo. `Receiver::UpdateLeadRemoval` thus never sees the closed holding while the lead is removed,
 so its key is not in `removed_lead_keys_`. The other branch needs an `open_count` of 0, and the lead sends no further list.
 
-**Fix** Resume the holding if its view is neither finished nor silent at the end of `CloseSlice`.
+**Fix** A receiver [follows the listed lead](../undone-removals.md) of every holding that it has closed without it, whichever incarnation has closed it. The lead's list resumes the holding.
 
-**Tests** `tests/reproductions/history/undone_removal_during_closing_stalls_coflow.py`: broken in 3 of 3 runs; the control held.
+**Tests** `RevokedReportTest.ReceiverGoesOnIfTheRemovalOfItsLeadIsUndoneWhileItClosesTheCoflow`, `history/undone_removal_during_closing_stalls_coflow`.

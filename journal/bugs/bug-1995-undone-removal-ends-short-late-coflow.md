@@ -1,6 +1,6 @@
 # K1995: A short finish_late coflow fails if its receiver is down when the removal of its lead is undone
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes for undone removals.
@@ -13,6 +13,6 @@ Each `Send` gives `kOutcomeUnknown` for about 10 s, and then `kMissed` with the 
 **Cause** `Receiver::HandleList`, `Receiver::UpdateLeadRemoval` and `Inventory::ScheduleExpiry` treat a holding that an earlier incarnation has closed as resumable only if `IsBulk`. A shorter coflow with `finish_late`
 also runs for `copy_retention`. Its holding expires after `missed_retention`, and `RefuseReleasedCoflow` then ends it.
 
-**Fix** Add `finish_late` to those three conditions.
+**Fix** All three use `CanOutlastSilence`, which includes `finish_late`; see [undone removals](../undone-removals.md).
 
-**Tests** `tests/reproductions/history/undone_removal_ends_short_late_coflow.py`: broken in 2 of 2 runs; the control held in 2 of 2, and `--timeout 2` in 1 of 1.
+**Tests** `RevokedReportTest.ShortLateCoflowGoesOnIfItsReceiverIsDownAtTheEndOfARemoval`, `history/undone_removal_ends_short_late_coflow`.

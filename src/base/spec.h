@@ -21,6 +21,11 @@ constexpr bool IsBulk(const CoflowSpec& spec) { return spec.timeout > kBulkTimeo
 // Whether the coflow goes on after a restart of its lead.
 constexpr bool CanResume(const CoflowSpec& spec) { return IsBulk(spec) && !spec.recomputable; }
 
+// Whether the coflow can still run after a host has given up on its lead.
+constexpr bool CanOutlastSilence(const CoflowSpec& spec) {
+  return IsBulk(spec) || spec.finish_late;
+}
+
 // True for the last update that a watcher of `spec` receives.
 constexpr bool IsFinalUpdate(const CoflowSpec& spec, const StatusUpdate& update) {
   const bool is_running_late = spec.finish_late && update.status == Status::kMissed &&

@@ -142,16 +142,20 @@ struct ReplicaRecord {
   FactVersion watermark;
   uint64_t directory_salt = 0;  // See FactTable::GetDirectoryId.
   bool has_conflict = false;  // The owner has seen another history, which this one may not ignore.
+  std::optional<FactVersion> synced_version;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner, number, ballot, witnesses, watermark);
-    if (!Codec::kIsDecoder && !witnesses.HasExtensions() && directory_salt == 0 && !has_conflict)
+    if (!Codec::kIsDecoder && !witnesses.HasExtensions() && directory_salt == 0 && !has_conflict &&
+        !synced_version) {
       return;
+    }
     SerializeTrailingFields(codec, witnesses.superseded);
     witnesses.SerializeDirectories(codec);
     SerializeTrailingFields(codec, directory_salt, has_conflict);
-    witnesses.SerializeRegistrars(codec);
+    witnesses.SerializeRegistrars(codec, synced_version.has_value());
+    SerializeSyncedVersion(codec, synced_version);
   }
 };
 

@@ -154,6 +154,12 @@ struct SupersededHistories {
   }
 };
 
+// See FactTable::GetSyncedVersion. Releases up to 0.7.0 have none, and the watermark replaces it.
+template <typename Codec>
+void SerializeSyncedVersion(Codec& codec, std::optional<FactVersion>& synced_version) {
+  if (Codec::kIsDecoder || synced_version) SerializeTrailingFields(codec, synced_version);
+}
+
 // Within a history, the set with the highest version is the current one. Version zero is no set.
 struct WitnessSet {
   FactVersion version;
@@ -190,8 +196,8 @@ struct WitnessSet {
     }
   }
   template <typename Codec>
-  void SerializeRegistrars(Codec& codec) {
-    if (!Codec::kIsDecoder && !HasRegistrars()) return;
+  void SerializeRegistrars(Codec& codec, bool has_later_fields = false) {
+    if (!Codec::kIsDecoder && !HasRegistrars() && !has_later_fields) return;
     for (Voters* voters : {&current, next ? &*next : nullptr}) {
       if (voters == nullptr) continue;
       SerializeTrailingFields(codec, voters->registrars);
@@ -259,6 +265,9 @@ struct WitnessStateFrame {
   bool is_leaving = false;       // The drain waits for nothing but its removal from the sets.
   std::array<bool, 2> reserved_flags{};
   std::vector<HostId> reserved_hosts;
+  std::optional<FactVersion> synced_version;
+
+  [[nodiscard]] FactVersion GetSyncedVersion() const { return synced_version.value_or(watermark); }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -272,7 +281,8 @@ struct WitnessStateFrame {
     SerializeTrailingFields(codec, reserved_count);
     SerializeTrailingFields(codec, Fixed64{directory_id});
     witnesses.SerializeDirectories(codec);
-    witnesses.SerializeRegistrars(codec);
+    witnesses.SerializeRegistrars(codec, synced_version.has_value());
+    SerializeSyncedVersion(codec, synced_version);
   }
 };
 
@@ -301,10 +311,12 @@ struct WitnessWriteFrame {
   FactVersion watermark;  // Holds once `changes` are applied.
   // The witness starts a sync within this time. If absent, the changes wait for its next sync.
   std::optional<Duration> sync_delay;
+  std::optional<FactVersion> synced_version;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner, Fixed64{session}, first_index, changes, watermark, sync_delay);
+    SerializeSyncedVersion(codec, synced_version);
   }
 };
 

@@ -2,6 +2,7 @@
 // second copy in another rack.
 #include <fmt/format.h>
 
+#include "core/replication/log_writer.h"
 #include "core/scenario.h"
 
 namespace coflow {
@@ -54,6 +55,14 @@ class RevokedReportTest : public ScenarioTest {
     std::vector<FlowId> ids;
     for (const ExpectedFlow& flow : GetStatusUpdate().late_flows) ids.push_back(flow.id);
     return ids;
+  }
+  // The receiver has the first of its two flows.
+  void StoreFirstOfTwoFlows(CoflowOptions options) {
+    options.flows = {{0, kReceiver, kSender}, {1, kReceiver, kLastSender}};
+    coflow = Create(kLead, std::move(options));
+    Open(coflow);
+    SendFlow(0, 100);
+    cluster->RunFor(300ms);
   }
   // Only the cluster file of `host` changes.
   void RemoveLeadAt(HostId host, Duration duration) {
@@ -425,6 +434,117 @@ TEST_F(RevokedReportTest, ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheU
   UndoRemoval();
   cluster->GetFabric().HealPartitions();
   EXPECT_TRUE(cluster->RunUntil([&] { return read->GetLast<FlowData>() != nullptr; }, 30s));
+}
+
+// K1991. The lead drops its announcement after copy_retention.
+TEST_F(RevokedReportTest, ReceiverGetsTheMissAfterARemovalBeyondCopyRetention) {
+  Start({.host_count = 8, .node = {.copy_retention = 10s}});
+  StoreFirstOfTwoFlows({.timeout = 600s});
+  const Log read = GetHost(kReceiver).Submit(ReadRequest{coflow.spec});
+  cluster->RunFor(2s);
+  cluster->GetFabric().Partition({kReceiver});
+  cluster->SetMembers({kReceiver}, /*is_member=*/false);
+  ASSERT_EQ(GetError(GetHost(kLead).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(40s);
+  cluster->SetMembers({kReceiver}, /*is_member=*/true);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_TRUE(cluster->RunUntil([&] { return read->GetLast<FlowData>() != nullptr; }, 30s));
+}
+
+// K1990b.
+TEST_F(RevokedReportTest, FlowThatIsReleasedBeforeItArrivesIsNotDeliveredAfterAnUndoneRemoval) {
+  for (const bool finish_late : {false, true}) {
+    for (const int restart_step : {0, 1, 2}) {
+      SCOPED_TRACE(fmt::format("finish_late {}, restart_step {}", finish_late, restart_step));
+      SetUp();
+      StoreFirstOfTwoFlows({.timeout = finish_late ? 500ms : 600s, .finish_late = finish_late});
+      if (restart_step == 1) {
+        cluster->GetFabric().Partition({kLead});
+        cluster->RunFor(2s);
+        Restart(kReceiver);
+      }
+      RemoveLeadAt(kReceiver, 6s);
+      ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec, {1}})),
+                std::nullopt);
+      if (restart_step == 2) Restart(kReceiver, /*wipe_disk=*/true);
+      UndoRemoval();
+      cluster->GetFabric().HealPartitions();
+      cluster->RunFor(3s);
+      EXPECT_NE(GetError(SendFlow(1, 100)), std::nullopt);
+      cluster->RunFor(1s);
+      EXPECT_EQ(GetStatusUpdate().miss_reason, MissReason::kRefused);
+      EXPECT_THAT(ReadVerified(coflow, kReceiver, 100), testing::Not(testing::Contains(1)));
+    }
+  }
+}
+
+// K1993.
+TEST_F(RevokedReportTest, ReceiverThatIsDownAtTheEndOfARemovalRecordsTheMiss) {
+  StoreFirstOfTwoFlows({.timeout = 600s, .retention = 5s});
+  RemoveLeadAt(kReceiver, 20s);
+  GetHost(kReceiver).Kill();
+  UndoRemoval();
+  ASSERT_EQ(GetError(GetHost(kLead).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  DropFrames<WitnessPageFrame>(INT_MAX);
+  Restart(kReceiver);
+  cluster->RunFor(2s);
+  cluster->GetFabric().SetFilter(nullptr);
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(kReceiver).GetMetrics().catching_up == 0; }));
+  cluster->RunFor(3s);
+  EXPECT_THAT(ReadVerified(coflow, kReceiver, 100), ElementsAre(0));
+  cluster->RunFor(5s);
+  EXPECT_EQ(GetHost(kReceiver).GetMetrics().stored_bytes, 0U);
+}
+
+// K1994. The closing takes five slices.
+TEST_F(RevokedReportTest, ReceiverGoesOnIfTheRemovalOfItsLeadIsUndoneWhileItClosesTheCoflow) {
+  CoflowOptions options{.timeout = 600s};
+  for (FlowId id = 0; id < 5 * kSliceSize; ++id) options.flows.push_back({id, kReceiver, kSender});
+  coflow = Create(kLead, std::move(options));
+  Open(coflow);
+  cluster->RunFor(2s);
+  RemoveLeadAt(kReceiver, 0s);
+  ASSERT_TRUE(
+      cluster->RunUntil([&] { return GetHost(kReceiver).GetMetrics().outcomes_unknown > 0; }, 10s));
+  UndoRemoval();
+  cluster->RunFor(5s);
+  for (const ExpectedFlow& flow : coflow.flows) SendFlow(flow.id, 10);
+  ASSERT_EQ(GetError(coflow.sends.back()), std::nullopt);
+  EXPECT_EQ(ReadVerified(coflow, kReceiver, 10).size(), coflow.flows.size());
+}
+
+// K1995.
+TEST_F(RevokedReportTest, ShortLateCoflowGoesOnIfItsReceiverIsDownAtTheEndOfARemoval) {
+  StoreFirstOfTwoFlows({.timeout = 500ms, .finish_late = true});
+  RemoveLeadAt(kReceiver, 20s);
+  GetHost(kReceiver).Kill();
+  UndoRemoval();
+  Restart(kReceiver);
+  cluster->RunFor(15s);
+  ASSERT_EQ(GetError(SendFlow(1, 100)), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, kReceiver, 100), ElementsAre(0, 1));
+}
+
+// The manifest has the released flow after the absent one.
+TEST_F(RevokedReportTest, ListThatRemovesAbsentFlowsKeepsTheReleasedOnes) {
+  coflow = Create(kLead, {.timeout = 2s, .finish_late = true, .flows = MakeFanIn(kReceiver, 3, 3)});
+  Open(coflow);
+  for (const FlowId id : {0, 1}) {
+    SendFlow(id, 100);
+    cluster->RunFor(500ms);
+  }
+  cluster->GetFabric().Partition({kLead});
+  ASSERT_THAT(ReadVerified(coflow, kReceiver, 100, /*allow_unknown_status=*/true),
+              ElementsAre(0, 1));
+  ASSERT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec, {1}})), std::nullopt);
+  cluster->GetFabric().HealPartitions();
+  for (int count = 0; count < 2; ++count) {
+    Restart(kReceiver, /*wipe_disk=*/true);
+    cluster->RunFor(5s);
+  }
+  for (const FlowId id : {0, 1, 2}) SendFlow(id, 100);
+  ASSERT_EQ(GetError(coflow.sends.back()), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, kReceiver, 100), ElementsAre(0, 2));
 }
 
 }  // namespace

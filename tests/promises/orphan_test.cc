@@ -1,4 +1,6 @@
 // No bytes are erased without a job's release, or evidence that their receiver has lost nothing.
+#include <fmt/format.h>
+
 #include "promises/quorum_fixture.h"
 
 namespace coflow {
@@ -78,13 +80,20 @@ class OrphanTest : public QuorumTest {
   }
   // The witnesses of host 0 erase its manifests, and host 5 loses its copies.
   void RemoveReceiverTemporarily() {
-    GetHost(0).Kill();
+    if (GetHost(0).IsRunning()) GetHost(0).Kill();
     Restart(sender, /*wipe_disk=*/true);
     cluster->RunFor(10s);
     cluster->SetMembers({0}, false);
     cluster->RunFor(2 * cluster->GetOptions().node.copy_retention);
     cluster->SetMembers({0}, true);
     cluster->RunFor(10s);
+  }
+  // Its disk then lacks a release, so it keeps no fact that its witnesses erase during a removal.
+  void KillAndRollBackReceiver() {
+    const Snapshots disks = TakeSnapshots({0});
+    ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+    GetHost(0).Kill();
+    GetHost(0).RestoreDisk(disks.at(0), RestoreKind::kUndeclaredBlocks);
   }
   void ExpectNothingStored() {
     const NodeMetrics metrics = cluster->SumMetrics();
@@ -317,7 +326,7 @@ TEST_F(OrphanTest, EachCopyForARemovedReceiverIsAnOrphanAtOnce) {
 TEST_F(OrphanTest, ReceiverThatReturnsLongAfterItsRemovalErasesNothing) {
   const Coflow coflow = StoreFlows(1, kFlowBytes);
   cluster->RunFor(5s);
-  GetHost(0).Kill();
+  KillAndRollBackReceiver();
   cluster->SetMembers({0}, false);
   cluster->RunFor(2 * cluster->GetOptions().node.copy_retention);
   cluster->SetMembers({0}, true);
@@ -576,11 +585,65 @@ TEST_F(OrphanTest, RestoredReceiverKeepsFlowsWhoseManifestsItsDeputyHasErased) {
   ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
 }
 
+// K1992. The receiver stops before it has stored its last watermark. Its last change is a value, an
+// erasure or the empty change of a Read, and a power loss drops it.
+TEST_F(OrphanTest, ReceiverWithAnIntactDiskKeepsItsManifestsAfterAnUndoneRemoval) {
+  for (const Duration idle_time : {0ms, 30ms, 1500ms, 3500ms}) {
+    for (const Duration crash_delay : {0ms, 2ms, 10ms, 2000ms}) {
+      SCOPED_TRACE(
+          fmt::format("idle_time {}, crash_delay {}", idle_time.count(), crash_delay.count()));
+      StartWithOptions({.retry_period = 2s, .copy_retention = 10s});
+      const Coflow older = StoreFlows(1, kFlowBytes);
+      cluster->RunFor(10s);
+      const Coflow released = StoreCoflow();
+      ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
+      const Coflow newer = StoreFlows(1, kFlowBytes);
+      cluster->RunFor(idle_time);
+      ASSERT_TRUE(IsReadable(older));
+      LaunchCoflow();
+      cluster->RunFor(idle_time == 30ms ? 2ms : 0ms);
+      GetHost(0).LosePower();
+      RemoveReceiverTemporarily();
+      ASSERT_EQ(cluster->SumMetrics().witness_facts, 0U);
+      StartHosts({0});
+      cluster->RunFor(crash_delay);
+      GetHost(0).LosePower();
+      StartHosts({0});
+      cluster->RunFor(30s);
+      Restart(0, /*wipe_disk=*/true);
+      EXPECT_TRUE(IsReadable(older));
+      EXPECT_TRUE(IsReadable(newer));
+      EXPECT_FALSE(IsReadable(released));
+    }
+  }
+}
+
+TEST_F(OrphanTest, RollbackDuringAnUndoneRemovalUndoesNoRelease) {
+  for (const Duration run_time : {1ms, 4000ms, 30'000ms}) {
+    SCOPED_TRACE(run_time.count());
+    StartWithOptions({.retry_period = 2s, .copy_retention = 10s});
+    StoreCoflow();
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(10s);
+    const Snapshots disks = TakeSnapshots({0});
+    ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{.spec = coflow.spec, .force_sync = true})),
+              std::nullopt);
+    cluster->RunFor(run_time);
+    RemoveReceiverTemporarily();
+    GetHost(0).RestoreDisk(disks.at(0), RestoreKind::kUndeclaredBlocks);
+    StartHosts({0});
+    cluster->RunFor(10s);
+    EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+    EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes, /*allow_unknown_status=*/true), IsEmpty());
+  }
+}
+
 // K1710. The receiver dies before it has stored the watermark of the manifest.
 TEST_F(OrphanTest, CrashDuringTheCatchUpAfterARemovalErasesNothing) {
   StartWithOptions({.copy_retention = 60s});
   const Coflow coflow = StoreFlows(1, kFlowBytes);
   cluster->RunFor(1s);
+  KillAndRollBackReceiver();
   RemoveReceiverTemporarily();
   StartHosts({0});
   ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().catching_up == 0; }));

@@ -385,8 +385,17 @@ TEST(RegistrarTest, LargestSetFitsTheSmallestPathMtu) {
                     {std::vector(kMaxSupersededHistoryCount, kMaxRecoveryId)}},
       .watermark = kVersion,
       .clock = {1, Time(24h * 365)},
-      .fact_epoch = kEpoch};
+      .fact_epoch = kEpoch,
+      .synced_version = kVersion};
+  const std::vector<std::byte> value(kMaxFactBytes);
+  const WitnessWriteFrame write{.owner = kHost,
+                                .first_index = kVersion.sequence,
+                                .changes = {{{.index = 1 << 20}, kVersion, value}},
+                                .watermark = kVersion,
+                                .sync_delay = 1s,
+                                .synced_version = kVersion};
   constexpr size_t kFrameHeaderBytes = 3;
+  EXPECT_LE(kFrameHeaderBytes + Encode(write).size(), 576 - kIpUdpBytes - kEnvelopeBytes);
   EXPECT_LE(kFrameHeaderBytes + Encode(frame).size(), 576 - kIpUdpBytes - kEnvelopeBytes);
 }
 

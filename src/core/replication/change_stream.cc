@@ -16,11 +16,13 @@ constexpr int kChangeBurstSpacing = 6;
 }  // namespace
 
 ChangeStream::ChangeStream(NodeServices& services, Transmitter& transmitter, Peers& peers,
-                           const LogWriter& log, HostId owner, HostId witness)
+                           const LogWriter& log, const FactTable& table, HostId owner,
+                           HostId witness)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
       log_(log),
+      table_(table),
       owner_(owner),
       witness_(witness),
       send_timer_(services.timers, [this] { SendChanges(); }),
@@ -54,6 +56,14 @@ void ChangeStream::RequestSync(Duration sync_delay) {
   if (was_lazy) AwaitAck();
 }
 
+void ChangeStream::ReportSyncedVersion() {
+  if (session_ == 0 || sent_synced_version_ == table_.GetSyncedVersion()) return;
+  if (send_index_ == GetEndIndex()) AppendChange({});
+  if (services_.now < next_report_time_) return;
+  next_report_time_ = services_.now + kLazyChangeDelay;
+  send_timer_.SetIfEarlier(std::max(services_.now, next_burst_time_));
+}
+
 // With nothing unsent, an empty frame carries the request for a sync.
 void ChangeStream::SendChanges() {
   const uint64_t end_index =
@@ -64,6 +74,7 @@ void ChangeStream::SendChanges() {
   size_t burst_size = 0;
   do {
     WitnessWriteFrame frame{owner_, session_, send_index_};
+    frame.synced_version = sent_synced_version_ = table_.GetSyncedVersion();
     for (size_t size = 0; send_index_ < end_index; ++send_index_) {
       const FactChange& change = changes_[send_index_ - first_index_];
       const Fact fact{change.id, change.version,

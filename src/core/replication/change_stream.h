@@ -12,7 +12,7 @@ namespace coflow {
 class ChangeStream {
  public:
   ChangeStream(NodeServices& services, Transmitter& transmitter, Peers& peers, const LogWriter& log,
-               HostId owner, HostId witness);
+               const FactTable& table, HostId owner, HostId witness);
 
   // Discards the queued changes. Session 0 is none.
   void StartSession(uint64_t session);
@@ -21,6 +21,9 @@ class ChangeStream {
   void AppendChange(FactChange change);
   // Sends the queued changes now, and has the witness sync them within `sync_delay`.
   void RequestSync(Duration sync_delay);
+  // Every frame has the table's synced version. This sends one now, unless it has just done so, and
+  // otherwise with the lazy changes.
+  void ReportSyncedVersion();
   void HandleAck(const WitnessAckFrame& frame);
 
   // The highest FactChange::sequence that the witness has synced.
@@ -44,6 +47,7 @@ class ChangeStream {
   Transmitter& transmitter_;
   Peers& peers_;
   const LogWriter& log_;
+  const FactTable& table_;
   HostId owner_;
   HostId witness_;
   uint64_t session_ = 0;
@@ -57,6 +61,8 @@ class ChangeStream {
   size_t unsent_bytes_ = 0;
   uint64_t durable_sequence_ = 0;
   Time next_burst_time_;
+  Time next_report_time_;  // See ReportSyncedVersion.
+  FactVersion sent_synced_version_;
   Timer send_timer_;
   Retry retry_;
 };

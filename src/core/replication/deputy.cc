@@ -46,6 +46,7 @@ void Deputy::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& dif
   if (table_.GetBallot() != group_.GetBallot()) return link.Open(link.needs_session);
   if (link.host == host_) return;
   if (is_caught_up_ && !group_.IsNamedWitness(link)) return SendValues(link, differences);
+  table_.AdvanceSyncedVersion(link.response.GetSyncedVersion());
   std::vector<FactChange> adopted;
   std::vector<FactChange> outdated;
   for (const FactChange& fact : differences) {

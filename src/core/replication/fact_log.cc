@@ -29,6 +29,14 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
                       }),
       hedge_timer_(services.timers, [this] { HedgeCommit(); }) {}
 
+void FactLog::Start() {
+  group_.Start();
+  for (const auto& [id, entry] : table_.GetFacts()) {
+    uint64_t& sequence = restored_sequences_[entry.version.epoch];
+    sequence = std::max(sequence, entry.version.sequence);
+  }
+}
+
 void FactLog::HandleMembership() {
   group_.HandleMembership();
   commands_.HandleMembership();
@@ -102,6 +110,7 @@ void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
   }
   ++last_sequence_;
   FactChange change{id, {group_.GetEpoch(), last_sequence_}, std::move(value), last_sequence_};
+  if (change.value) last_value_version_ = change.version;
   uncommitted_changes_.push_back(change);
   lease_.HandleChange(services_.now);
   table_.ApplyChange(id, change.version, change.value);
@@ -135,6 +144,7 @@ void FactLog::EraseFacts(CoflowKey key, FactKind kind) {
         !store.GetWriteError() && !IsOfOtherHistory(fact->second.version)) {
       table_.StoreWatermark(fact->second.version);
     }
+    if (fact != facts.end()) AdvanceSyncedVersion(fact->second.version);
     ApplyChange(id, nullptr);
   }
 }
@@ -200,10 +210,33 @@ void FactLog::WaitUntilCommitted(std::optional<Duration> sync_delay,
     if (*sync_delay == 0s) waiter.sample = commit_latency_.StartSample(services_.now);
     RequestWitnessSyncs(*sync_delay);
   }
-  log_.WaitUntilDurable(sync_delay, [this, waiter = std::move(waiter)]() mutable {
-    waiters_.push_back(std::move(waiter));
-    HandleProgress();
-  });
+  log_.WaitUntilDurable(
+      sync_delay, [this, version = last_value_version_, waiter = std::move(waiter)]() mutable {
+        AdvanceSyncedVersion(version);
+        waiters_.push_back(std::move(waiter));
+        HandleProgress();
+      });
+}
+
+void FactLog::AdvanceSyncedVersion(FactVersion version) {
+  if (!IsOfOtherHistory(version)) table_.AdvanceSyncedVersion(version);
+}
+
+// A deputy merges every replica before it erases any, so one witness suffices until the next
+// frames.
+void FactLog::ReportSyncedVersion() {
+  std::list<WitnessLink>& links = group_.GetLinks();
+  const auto link = std::ranges::max_element(
+      links, {}, [](const WitnessLink& other) { return other.stream.GetDurableSequence(); });
+  if (link != links.end()) link->stream.ReportSyncedVersion();
+}
+
+// A later epoch is no evidence, because a disk that was rolled back can write claimed facts.
+bool FactLog::HasRestoredVersion(FactVersion synced_version) const {
+  const auto restored = restored_sequences_.find(synced_version.epoch);
+  return group_.IsOwnerNamed() &&
+         (synced_version <= table_.GetWatermark() ||
+          (restored != restored_sequences_.end() && synced_version.sequence <= restored->second));
 }
 
 void FactLog::WaitUntilReplicated(std::optional<Duration> sync_delay,
@@ -252,7 +285,8 @@ void FactLog::AdvanceCommit() {
   if (group_.GetEpoch() == 0) return;
   for (const auto& call : std::exchange(deferred_calls_, {})) call();
   const uint64_t previous_epoch = std::exchange(last_epoch_, group_.GetEpoch());
-  if (previous_epoch == 0) callbacks_.on_first_epoch();
+  if (previous_epoch != last_epoch_)
+    previous_epoch == 0 ? callbacks_.on_first_epoch() : callbacks_.on_reelection();
   // A simulated cluster starts without earlier incarnations.
   const bool may_have_predecessor = previous_epoch != 0 || !services_.options.get_verified_boot_id;
   if (previous_epoch != last_epoch_ && may_have_predecessor) lease_.HandleElection(services_.now);
@@ -295,10 +329,13 @@ void FactLog::HandleSession(WitnessLink& link) {
 // A status depends on the facts before it, so a replica is merged whole or not at all.
 void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) {
   std::optional<FactId> last_merged_id;
-  // The table has every erasure up to its own watermark. A witness lacks such a fact only if it has
-  // freed it, because this host was declared removed.
-  const FactVersion watermark =
-      link.response.watermark > table_.GetWatermark() ? link.response.watermark : FactVersion{};
+  // A witness lacks a fact of a current table only if it has freed it, because this host was
+  // declared removed, or if the fact has expired. The stored watermark lags by seconds.
+  const WitnessStateFrame& response = link.response;
+  const bool is_current = response.watermark <= table_.GetWatermark() ||
+                          (response.watermark <= group_.GetWitnessSet().erased_version &&
+                           HasRestoredVersion(response.GetSyncedVersion()));
+  const FactVersion watermark = is_current ? FactVersion{} : response.watermark;
   for (const FactChange& change : differences) {
     if (state_ != CatchUpState::kMerging) {
       callbacks_.on_unmerged_fact(change);
@@ -316,7 +353,8 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
       other.Open(other.needs_session);
   }
   if (state_ != CatchUpState::kMerging) return;
-  merged_watermark_ = std::max(merged_watermark_, link.response.watermark);
+  merged_watermark_ = std::max(merged_watermark_, response.watermark);
+  merged_synced_version_ = std::max(merged_synced_version_, response.GetSyncedVersion());
   has_history_ |= merged_watermark_ != FactVersion{};
 }
 
@@ -336,6 +374,7 @@ FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& sourc
 void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
   if (erased_version.epoch == 0 || erased_version <= table_.GetWatermark()) return;
   has_history_ = true;
+  if (merged_watermark_ >= erased_version && HasRestoredVersion(merged_synced_version_)) return;
   std::vector<FactId> ids;
   for (const auto& [id, entry] : table_.GetFacts()) {
     if (entry.version <= erased_version && !IsClaimed(id)) ids.push_back(id);
@@ -441,6 +480,7 @@ void FactLog::AdvanceCatchUp() {
     log_.WaitUntilDurable(0s, [this] { HandleProgress(); });
     return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
   }
+  if (has_earlier_facts) AdvanceSyncedVersion(watermark);
   SetState(state_, CatchUpState::kCaughtUp);
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
   if (NeedsHeartbeats(table_, group_.GetWitnessSet())) SyncWitnesses();

@@ -35,6 +35,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
     // merge or is of a superseded history.
     std::function<void(const FactChange&)> on_unmerged_fact;
     std::function<void()> on_first_epoch;  // Of this incarnation.
+    std::function<void()> on_reelection;   // A deputy may have replaced this host meanwhile.
     // Returns the value that `fact`, which RecoverHistory has inherited, gets in the new history,
     // or null to erase it. No replica gets such a fact in any other way. After a crash it is called
     // for the remaining facts, without `assume_current`.
@@ -61,7 +62,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   void HandleMembership();
 
   // Call once the table is restored.
-  void Start() { group_.Start(); }
+  void Start();
   // See Node.
   void InitializeHistory(InitializationCallback callback) {
     commands_.InitializeHistory(std::move(callback));
@@ -104,6 +105,9 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
   // The same, but it waits only for the witnesses, so it also ends if this host's disk has failed.
   void WaitUntilReplicated(std::optional<Duration> sync_delay, std::function<void()> callback);
+  // Tells a witness that this host's disk has the committed changes. Even if a deputy then
+  // erases their replicas, a disk that lacks one of those changes does not count as current.
+  void ReportSyncedVersion();
   // Writes the fact with index 0 again, and any other of `key` and `kind` that has an earlier
   // epoch. Calls `callback` once the witnesses have them all under the current epoch. They then
   // supersede those of any daemon that was elected before this call, and that daemon must resign.
@@ -176,6 +180,10 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   // The highest watermark of the replicas, other than `source`, that were compared and lack the
   // fact.
   [[nodiscard]] FactVersion GetErasedVersion(const FactId& id, const WitnessLink& source) const;
+  // Whether the table has had every change up to `synced_version` since before this incarnation.
+  // The absence of a fact from a replica with that synced version then shows no release.
+  [[nodiscard]] bool HasRestoredVersion(FactVersion synced_version) const;
+  void AdvanceSyncedVersion(FactVersion version);
   void RequestWitnessSyncs(Duration sync_delay);
   void HedgeCommit();
   void AdvanceCommit();
@@ -207,6 +215,10 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   std::deque<Rewrite> rewrites_;
   FactVersion rewritten_erased_version_;  // The set's erased_version at the last AddRewrites.
 
+  // By epoch: the highest sequence of a fact in the log at the start.
+  absl::btree_map<uint64_t, uint64_t> restored_sequences_;
+  FactVersion last_value_version_;     // Of the last change that was no erasure.
+  FactVersion merged_synced_version_;  // As the next one.
   FactVersion merged_watermark_;       // The highest of the replicas that the catch-up has merged.
   FactVersion deputy_erased_version_;  // Up to this version, a deputy may have erased the facts.
   bool has_history_ = false;           // A merged replica had a watermark.

@@ -103,6 +103,7 @@ void FactTable::Restore(GroupKind kind, const ReplicaRecord& record) {
   record_ = record;
   is_unchecked_ = true;
   watermark_ = record.watermark;
+  synced_version_ = record.synced_version.value_or(record.watermark);
 }
 
 void FactTable::ReplaceRecord(GroupKind kind, LogSequence sequence) {
@@ -184,6 +185,16 @@ uint64_t FactTable::ComputeDigest(const FactId& begin, const FactId& end) const 
 void FactTable::AdvanceWatermark(FactVersion watermark) {
   if (watermark <= watermark_) return;
   watermark_ = watermark;
+  ScheduleSave();
+}
+
+void FactTable::AdvanceSyncedVersion(FactVersion version) {
+  if (version <= synced_version_) return;
+  synced_version_ = version;
+  ScheduleSave();
+}
+
+void FactTable::ScheduleSave() {
   if (!watermark_timer_.IsSet()) {
     watermark_timer_.Set(RoundUpToSecond(services_.now + kWatermarkSaveInterval));
   }
@@ -194,6 +205,10 @@ void FactTable::SaveWatermark() {
   log_.WaitUntilDurable(kLazySync, [this, watermark = watermark_, number = record_.number] {
     if (number != record_.number) return SaveWatermark();
     StoreWatermark(watermark);
+    if (record_.owner != services_.options.host &&
+        record_.synced_version.value_or(record_.watermark) < synced_version_) {
+      AppendReplicaRecord();
+    }
   });
 }
 
@@ -218,7 +233,7 @@ void FactTable::ResetWatermark() {
 
 void FactTable::ReplaceHistory(const WitnessSet& witnesses) {
   watermark_timer_.Stop();
-  record_.watermark = watermark_ = {};
+  record_.watermark = watermark_ = synced_version_ = {};
   fact_epoch_ = 0;
   record_.ballot = {};
   record_.has_conflict = false;
@@ -247,6 +262,10 @@ void FactTable::StoreConflict() {
 // Earlier releases have alternated between two groups, so the last record can be in either.
 void FactTable::AppendReplicaRecord() {
   ++record_.number;
+  // The owner's own watermark is a valid synced version.
+  const bool is_needed =
+      record_.owner != services_.options.host && synced_version_ != record_.watermark;
+  record_.synced_version = is_needed ? std::optional(synced_version_) : std::nullopt;
   log_.AppendRecord(MakeGroup(record_.owner, record_kind_), record_);
   ReplaceRecord(record_kind_, log_.GetStore().GetAppendedSequence());
 }

@@ -68,6 +68,11 @@ class FactTable {
   void AdvanceWatermark(FactVersion watermark);
   // Appends a record with `watermark` now. The changes up to it must be durable.
   void StoreWatermark(FactVersion watermark);
+  // The owner's disk has a fact or a watermark of at least this version, unless it was rolled back.
+  // It is no lower than the version of any fact that the owner has erased from this replica.
+  [[nodiscard]] FactVersion GetSyncedVersion() const { return synced_version_; }
+  // The log gets it with the next watermark.
+  void AdvanceSyncedVersion(FactVersion version);
 
   [[nodiscard]] const WitnessSet& GetWitnesses() const { return record_.witnesses; }
   [[nodiscard]] const Ballot& GetBallot() const { return record_.ballot; }
@@ -104,6 +109,7 @@ class FactTable {
   void AppendReplicaRecord();
   // The ReplicaRecord at `sequence`, in the group of `kind`, is now the last.
   void ReplaceRecord(GroupKind kind, LogSequence sequence);
+  void ScheduleSave();
   void SaveWatermark();
 
   NodeServices& services_;
@@ -113,6 +119,7 @@ class FactTable {
   std::optional<Error> read_error_;  // Of a Restore, whose entry has no value.
   bool is_unchecked_ = false;        // From a Restore of its record to DiscardUnreadableFacts.
   FactVersion watermark_;
+  FactVersion synced_version_;
   uint64_t fact_epoch_ = 0;
   ReplicaRecord record_;  // The last one in the log.
   GroupKind record_kind_ = GroupKind::kReplica;

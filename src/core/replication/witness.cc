@@ -150,6 +150,8 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();
   frame.watermark = replica->table.GetWatermark();
+  if (const FactVersion version = replica->table.GetSyncedVersion(); version != frame.watermark)
+    frame.synced_version = version;
   if (const uint64_t epoch = replica->table.GetFactEpoch(); epoch > frame.watermark.epoch)
     frame.fact_epoch = epoch;
   frame.has_had_facts = NeedsHeartbeats(replica->table, frame.witnesses);
@@ -242,6 +244,7 @@ void Witness::HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
   Replica* replica = FindSession(peer, frame.owner, frame.session);
   if (replica == nullptr || log_.GetStore().GetWriteError()) return;
   Session& session = replica->session;
+  replica->table.AdvanceSyncedVersion(frame.synced_version.value_or(frame.watermark));
   if (frame.first_index > session.applied_count) {
     if (std::exchange(session.reported_gap, session.applied_count) == session.applied_count) return;
     return transmitter_.Post(peer, WitnessAckFrame{frame.owner, session.id, WriteResult::kGap,

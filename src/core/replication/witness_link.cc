@@ -10,7 +10,7 @@ constexpr size_t kScanRangeFactCount = 64;
 WitnessLink::WitnessLink(const Coordination& coordination, HostId peer)
     : host(peer),
       stream(coordination.services, coordination.transmitter, coordination.peers, coordination.log,
-             coordination.owner, peer),
+             coordination.table, coordination.owner, peer),
       coordination_(coordination),
       open_retry_(coordination.peers, [this] { SendOpen(); }),
       scan_retry_(coordination.peers, [this] {

@@ -187,6 +187,11 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   COFLOW_CHECK(holding.state != HoldingState::kRestored);
   if (outcome.IsMoved(services_.options.host)) MarkMoved(holding.key);
   if (holding.outcome.IsFinal(holding.spec) || holding.outcome == outcome) return;
+  // The retention of such a holding has not started while the coflow could run.
+  if (holding.IsClosedWithoutLead() && (outcome.IsFinal(holding.spec) || outcome.is_lead_lost)) {
+    const Time last_run_time = holding.spec.finish_late ? kNever : holding.deadline;
+    holding.end_time = std::max(holding.end_time, std::min(services_.now, last_run_time));
+  }
   holding.outcome = outcome;
   NoteChange(holding.key);
   if (holding.state <= HoldingState::kSealed) holding.end_time = services_.now;
@@ -271,15 +276,24 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
   if (is_first_release && holding.unreleased_missing_flows && holding.missing_flows &&
       manifest.GetFlows().empty())
     holding.storage.LogMissingFlows({*holding.missing_flows, manifest.GetDigest()});
+  bool has_absent_flow = !released_ids.empty();
   holding.storage.LogMissingFlowReleases(std::move(released_ids));
   for (const FlowId flow_id : flow_ids) {
     const ManifestFlow* flow = manifest.FindFlow(flow_id);
+    has_absent_flow |= flow == nullptr && !holding.missing_flows && !holding.was_sealed;
     if (flow != nullptr && flow->state != FlowState::kReleased) {
       manifest.SetFlowState(*flow, FlowState::kReleased);
     }
   }
   if (holding.AreAllFlowsReleased()) {
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
+  }
+  // No entry can record that release, so the holding must not be resumed. As after the release of
+  // the whole holding, the coflow misses if it still runs.
+  if (has_absent_flow && holding.IsClosedWithoutLead() && CanOutlastSilence(holding.spec)) {
+    Outcome outcome = holding.outcome;
+    outcome.is_lead_lost = true;
+    RecordOutcome(holding, outcome);
   }
   NoteChange(holding.key);
 }
@@ -439,7 +453,7 @@ void Inventory::ScheduleExpiry(Holding& holding) {
   // A removed lead can be listed again, also during a restart, and the coflow then goes on.
   if ((holding.state == HoldingState::kSealed && !holding.outcome.is_lead_lost) ||
       (holding.IsClosedWithoutLead() &&
-       (options.membership->IsRemoved(spec.lead) || (holding.open_count == 0 && IsBulk(spec))))) {
+       (options.membership->IsRemoved(spec.lead) || CanOutlastSilence(spec)))) {
     // Only a flow list sets the deadline.
     const Time deadline = holding.open_count > 0 || holding.was_sealed
                               ? holding.deadline

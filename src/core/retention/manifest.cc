@@ -150,6 +150,7 @@ void Manifest::ResetParts() {
   }
 }
 
+// ResetParts moves the released flows to the front, so the loop ends before it reaches one.
 void Manifest::RemoveAbsentFlows() {
   ResetParts();
   for (size_t index = flows_.size(); CountAbsentFlows() > 0;) {

@@ -299,6 +299,7 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
     facts_.WaitUntilCommitted(
         operation.kind == Kind::kSyncedRelease || !is_written ? 0s : kLazySync,
         [this, handle, is_written, key = view.key] {
+          facts_.ReportSyncedVersion();
           Operation* release = operations_.Find(key, handle);
           if (release == nullptr) return;
           // The Receipts leave now. A job at its senders' quotas sends again after the reply.

@@ -261,7 +261,7 @@ void ReceivedCoflow::CloseSlice() {
       ReportLateFlows();
       missing_flows_.clear();
     }
-    if (view_->GetState() == ViewState::kFinished || holding->state < HoldingState::kSealed) {
+    if (view_->GetState() == ViewState::kFinished || holding->state <= HoldingState::kSealed) {
       Outcome recorded = outcome;
       recorded.is_unknown = !outcome.IsFinal(spec);
       inventory.RecordOutcome(*holding, recorded);

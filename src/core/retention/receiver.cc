@@ -53,7 +53,10 @@ const Holding* Receiver::FindClosedHolding(CoflowKey key) const {
 void Receiver::RefuseReleasedCoflow(const Holding& holding) {
   const CoflowSpec& spec = holding.spec;
   const bool can_run = spec.finish_late || (IsBulk(spec) && !holding.was_sealed);
-  if (holding.state == HoldingState::kReleased && can_run && !holding.is_moved &&
+  // See Inventory::ReleaseFlows.
+  const bool is_abandoned =
+      holding.state == HoldingState::kExpiring && holding.outcome.is_lead_lost;
+  if ((holding.state == HoldingState::kReleased || is_abandoned) && can_run && !holding.is_moved &&
       !holding.outcome.IsFinal(spec)) {
     layers_.transmitter.Post(
         spec.lead,
@@ -99,11 +102,27 @@ void Receiver::UpdateLeadRemoval(CoflowKey key) {
     removed_lead_keys_.insert(key);
   } else if (removed_lead_keys_.erase(key) > 0) {
     ResumeHolding(key);
-  } else if (holding->open_count == 0 && IsBulk(holding->spec) && !closed_views_.contains(key)) {
-    // An earlier incarnation has closed it, and only a list shows that the coflow still runs.
-    const ViewRef& view = closed_views_[key] = layers_.follower.GetView(holding->spec, key);
+  } else if (CanOutlastSilence(holding->spec)) {
+    FollowListedLead(*layers_.inventory.FindHolding(key));
+  }
+}
+
+// This host can have missed the end of a removal, so only the lead shows whether the coflow still
+// runs. It responds with a list, which resumes the holding, or with the outcome.
+void Receiver::FollowListedLead(Holding& holding) {
+  ViewRef& view = closed_views_[holding.key];
+  if (!view) {
+    view = layers_.follower.GetView(holding.spec, holding.key);
     view->host_state.list_index = 0;
     view->QueryLead();
+  }
+  const Outcome outcome = view->GetOutcome();
+  if (outcome.IsFinal(holding.spec)) {
+    if (!outcome.moved_receivers.empty())
+      layers_.inventory.RecordAssignment(holding, view->GetFlowCount().value_or(0));
+    layers_.inventory.RecordOutcome(holding, outcome.GetStatuses());
+  } else if (outcome.is_lead_lost && view->GetState() == ViewState::kFinished) {
+    layers_.inventory.RecordOutcome(holding, outcome);
   }
 }
 
@@ -135,7 +154,7 @@ void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
   if (peer != frame.spec.lead) return;
   // The removal of the lead can have been undone while this host was down.
   if (const Holding* holding = FindClosedHolding(key);
-      holding != nullptr && holding->IsClosedWithoutLead() && IsBulk(frame.spec) &&
+      holding != nullptr && holding->IsClosedWithoutLead() && CanOutlastSilence(frame.spec) &&
       !frame.outcome.IsFinal(frame.spec) && (frame.time_left > 0s || frame.spec.finish_late) &&
       frame.incarnation == static_cast<uint32_t>(services_.options.boot_id)) {
     ResumeHolding(key);

@@ -58,6 +58,7 @@ class Receiver {
   void UpdateReleasedView(CoflowKey key);
   // Resumes a holding that was closed because its lead was removed, once that is undone.
   void UpdateLeadRemoval(CoflowKey key);
+  void FollowListedLead(Holding& holding);
   void ResumeHolding(CoflowKey key);
 
   NodeServices& services_;

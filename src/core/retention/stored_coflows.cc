@@ -19,6 +19,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
            .on_clock_change = [this] { lead_.HandleClockChange(); },
            .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); },
            .on_first_epoch = [this] { receiver_.HandleElection(); },
+           .on_reelection = [this] { follower_.QueryLeads(); },
            .inherit_fact = InheritFact}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),

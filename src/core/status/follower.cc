@@ -311,6 +311,12 @@ void Follower::HandleMembership() {
   for (const auto& [key, view] : views_) view->HandleMembership();
 }
 
+void Follower::QueryLeads() {
+  for (const auto& [key, view] : views_) {
+    if (view->state_ == ViewState::kIdle && CanOutlastSilence(view->spec)) view->QueryLead();
+  }
+}
+
 void Follower::HandleRestart(HostId lead) {
   for (const auto& [key, view] : views_) {
     if (view->spec.lead == lead) view->QueryLead();

@@ -126,6 +126,8 @@ class Follower {
   void HandleStatus(HostId peer, const StatusFrame& frame);
   // The lead has lost what this host reported.
   void HandleRestart(HostId lead);
+  // This host may have been declared removed, and so have missed announcements.
+  void QueryLeads();
   void HandleMembership();
 
   // The coflows whose view has changed since the last call.

@@ -1,0 +1,36 @@
+# Undone removals
+
+## Problem
+
+An operator can take a host out of `removed_host_ids` again. Each new test of that found more bugs (K1942 to K1946, K1990 to K1995), because each fix handled one more order of events. Two rules replace those cases.
+
+## An owner's disk is current if it has the synced version
+
+A deputy erases the facts of a removed owner, and leaves the watermark. To the returning owner, an absent fact then means either that erasure or a release that its disk lacks after an undeclared rollback.
+It compared the watermarks, but stores its own 5 s late, so an intact disk looked rolled back ([K1992](bugs/bug-1992-undone-removal-of-stopped-receiver.md)).
+
+| Option | Intact disk | Rolled-back disk |
+|---|---|---|
+| Infer a deputy's erasure from the set's epoch (built) | Keeps its facts | Undid a release in three tests, even without a removal |
+| The set records who has erased | Keeps its facts | Undoes every release since the snapshot, if the host was removed |
+| Store the watermark at a clean stop, or derive it from the facts | Loses them after a power loss, which drops changes that the witnesses have | Detected |
+| The deputy keeps the facts of the last seconds | Keeps its facts | Detected, but those facts are never freed |
+| **The witnesses keep the last version that the owner has synced** | Keeps its facts | Detected, if it lacks a release |
+
+Each WitnessWrite has that *synced version*, and a witness stores it with its watermark. It is at least the version of every fact that the owner has erased. A disk has it if its watermark does, or one of its facts of that epoch.
+An absent field means the watermark, which is the rule of 0.7.0. So no capability is needed, and a replica or a coordinator of that release only makes the owner more cautious.
+
+After a `Release`, the owner sends the version to one witness at once, at most every 200 ms. Without that, an idle host would wait for its next heartbeat. Sending it to all three cost three times as many datagrams.
+
+What remains is a host that stops just after a release, before any witness keeps that version, is removed for `copy_retention`, and is rolled back without a declaration to just before the release.
+No host can tell that from a power loss before the release's sync. It is a case of [U8](undetectable-rollbacks.md), with the deputy's erasure as the second fault.
+
+## A holding that was closed without its lead is provisional
+
+The receiver resumed such a holding on an event: the reload that lists the lead again. It missed that event while it was down (K1993, K1995) or still closing (K1994).
+Now the state decides. While the lead is listed and the coflow can outlast a silence, the receiver keeps a view that asks for the list. A list resumes the holding, and an outcome is recorded. The retention waits for either, or for the end of the time in which the coflow can run.
+
+A job's release that no manifest entry can record ends this state for good (K1990b). Two alternatives were rejected. An error would fail the `Release` of a task's flows for the coflow's whole timeout after a permanent removal.
+A released entry without bytes would let the coflow complete without that flow.
+
+A removed host misses announcements, and its own cluster file does not show that. But a deputy replaces it meanwhile, so it queries its leads after each further election (K1991).
