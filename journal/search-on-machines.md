@@ -94,3 +94,6 @@ Its `search` had 89% and 93% of the gathers on time, 43% at twice the rate and 0
 The control traffic is now bounded, and earlier runs of `search` probably included a new cluster's search for witnesses. If the load starts only when every host has its witnesses, in which phase is the time of a gather spent,
 what is its last shard waiting for, and which evidence gets feasible gathers shed? One machine has neither a tunnel that eight hosts share, nor a hypervisor that delays a quarter of the machines,
 and only on 2,000 hosts does a gather meet a small part of the slow ones.
+
+The last shard of a gather is usually a hedge. Do earlier or double hedges, or a lower threshold for outliers, shorten the tail on machines, and which changes to the stored coflows shorten their bursts?
+A machine's load is the same with 800 hosts on 100 VMs, where a gather still meets only a part of the machines, so the variants run there.
