@@ -10,7 +10,7 @@ Only evidence makes it *loaded*, and every error that rests on a missing record 
 |---|---|
 | A whole pull from a loaded host | By induction |
 | All listed peers, or 16, have inactive directories; or half of them after 1 s | A running cluster activates every host that it reaches |
-| For a listed host with an old data directory: the rows above and below, but only after 3 s | If all listed hosts restart together, only joiners have the records (seed 6104193) |
+| For a listed host without a new data directory: the rows above and below, but only after 3 s | If all listed hosts restart together, only joiners have the records (seed 6104193) |
 | After 1 s, every source that responds is loading too, and none has `awaits_silent_hosts` | All have started together |
 | A seed without other seeds has not been contacted for 3 s | Hosts contact a lost seed every second |
 
@@ -30,9 +30,29 @@ A host that sees a restart of a joiner without a record now fetches that record.
 A listed host that starts to gossip now sends digests to the listed hosts without a record that follow it at the distances 1, 2, 4 and so on.
 
 **Costs.**
-- A gather for an unserved shard waits up to 1 s after a simultaneous start, and up to 3 s on a new cluster of joiners, as do `ListHosts` and `coflow hosts` there.
+- A gather for an unserved shard waits up to 1 s after a simultaneous start, and up to 3 s on a new cluster of joiners or of hosts without data directories, as do `ListHosts` and `coflow hosts` there.
 - The shards of a killed host are `unavailable` until it returns, is removed from the cluster file, or is displaced by 128 later joiners.
 
-**Limits.** Listed hosts without data directories cannot tell a restart from a first start. If all of them restart together, they call the joiners' shards absent for about a second.
-A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began. No host on its side has seen that registration.
+**Limits.** A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began. No host on its side has seen that registration.
 The same holds for all shards of a lost host if the lead has since loaded from a host of 0.7.0.
+
+## Renewals
+
+**Problem.** A new incarnation starts without registrations, and its processes renew them later. Three places took that gap for a withdrawal: the host's refusal of a call (K2005), the leads (K2006, K1966),
+and the host as a lead (K2007).
+
+**Decision.** Only a process withdraws its registration, so only a later record of the *same* incarnation shows that. What disappears with an incarnation goes to the `RenewalTable` for 30 s, the time after which
+an access list also counts as ended. A shard leaves the table when its host lists it again, or when another host takes it on. If the host is silent at the end, its shards join its lost record.
+A host fills its own entry from its previous record, and a load copies the entries with their remaining times. The departure of a joiner counts as the end of an incarnation, since its daemon may be restarting.
+
+| Option | Why not |
+|---|---|
+| A flag in the record while the host awaits renewals | It names no shards, so a rolling restart would make every unserved shard `unavailable` |
+| The host publishes the shards that it awaits | It does not know them if it publishes before its load ends, after a departure, or under another id |
+| Await a departed joiner's shards only if its last record has `is_stopping` | The ShutdownFrame overtakes that record, and the hosts then pass on only the tombstone |
+| Await without a limit | The shards of a process that has ended during the restart would never be absent |
+
+**Costs.** The shards of a process that ends while its daemon is down, or with its joiner, can be `unavailable` for 30 s before they are `not_found`. No record has the registrations without ids,
+so a host that may have restarted answers `unavailable` for every service that it lacks in its first second.
+
+**Limits.** If all hosts restart together, no record survives, and a process that renews over 3 s late is `not_found` meanwhile. So is one that renews over 30 s late, or a service without ids that is over 1 s late.

@@ -14,7 +14,7 @@ about one in several restarts. 0.7.0 has it too.
 **A second case, with another cause.** All hosts of a small cluster file restart, or its only host, while joiners keep serving. For up to about a second, the listed hosts give `kNotFound` for the joiners' shards.
 `DirectoryLoader` counts the directory as loaded once every listed peer is verified, and only a founder among joiners waits for other hosts to contact it. 0.7.0 has it too.
 
-**Fix.** For 1 s after the first record of a new incarnation, a lead gives `kUnavailable` for the shards of the previous one. A process that renews later is not covered.
-For the second case, listed hosts with a data directory wait for their joiners; see [the design](../directory-absent-and-unknown.md).
+**Fix.** For 30 s after the first record of a new incarnation, a lead gives `kUnavailable` for the shards of the previous one that are not renewed; see [the design](../directory-absent-and-unknown.md#renewals).
+For the second case, listed hosts wait for their joiners.
 
-**Tests.** `AbsenceTest.ShardIsUnavailableWhileItsProcessMayStillRenewIt`. Scripts: `operations/restart_makes_served_shards_absent`, and `operations/restarted_listed_hosts_miss_joiners_shards`, also with `--listed-count 1`.
+**Tests.** `RenewalTest`. Scripts: `operations/restart_makes_served_shards_absent`, and `operations/restarted_listed_hosts_miss_joiners_shards`, also with `--listed-count 1`.

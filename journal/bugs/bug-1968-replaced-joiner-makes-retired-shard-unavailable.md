@@ -11,7 +11,7 @@ Severity: other
 **Cause.** `HostTable::FindLostReplica` finds any lost record that lists the shard, even if a live host has served it since. By the code, the record stays until 128 later ones displace it, and hosts that start load it too.
 A retired version that such a joiner served is affected likewise.
 
-**Fix.** A lost record loses the shards of a live host that has gained shards since the suspicion, at that host's next change. After 10 min, any live replica counts.
+**Fix.** A lost record loses the shards, in the same version, of a live host that has gained shards since the suspicion, at that host's next change. After 10 min, any live replica counts.
 A replica that ran beside the lost one does not count earlier, since the lost one may only be cut off.
 
 **Tests.** `AbsenceTest.ShardOfALostHostIsAbsentOnceItsReplacementGivesItUp`. Script: `operations/replaced_joiner_makes_retired_shard_unavailable`.

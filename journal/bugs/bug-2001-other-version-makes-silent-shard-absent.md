@@ -1,6 +1,6 @@
 # K2001: A replica of another version makes the shard of a silent host absent
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -11,4 +11,7 @@ Severity: wrong answer
 
 **Cause.** The fix of K1968. `HostTable::EraseReplacedShards` erases the ids from the lost host's registrations of every version, although a replica of `v2` cannot answer for `v1`.
 
-**Tests.** Script: `operations/other_version_makes_silent_shard_absent`.
+**Fix.** Only a replica of the same version, or of `kAnyVersion`, replaces a lost one. A gather that names no version also counts the lost replicas of other versions,
+unless no live host has that version and the host has been lost for 10 min. Cost: a retired version stays `kUnavailable` for as long as a lost host that had it is remembered.
+
+**Tests.** `AbsenceTest.ReplicaOfAnotherVersionDoesNotReplaceALostHost`. Script: `operations/other_version_makes_silent_shard_absent`.

@@ -1,6 +1,6 @@
 # K2005: A daemon that has just restarted answers `kNotFound` for a running process's shard
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -11,4 +11,6 @@ at 500 a second. After a clean stop it is rarer. `docs/directory.md` promises `k
 **Cause.** The leads still have the previous incarnation's record, and send their calls to the new one. `ServiceTable::Route` refuses them with `kNotFound`, without regard to the time for renewals.
 The fix of K1966 covers only the lead's own look-up.
 
-**Tests.** Script: `operations/shard_is_absent_before_first_renewal`.
+**Fix.** A host answers `kUnavailable` for a shard whose renewal it awaits, until it has loaded its directory, and for any service in its first second; see [the design](../directory-absent-and-unknown.md#renewals).
+
+**Tests.** `RenewalTest`. Script: `operations/shard_is_absent_before_first_renewal`.

@@ -1,6 +1,6 @@
 # K2006: After a joiner is killed and started again, leads report that no host serves its shards
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -10,4 +10,6 @@ and all for as long as a process is late. `docs/directory.md` promises `kUnavail
 
 **Cause.** `HostTable::RecordShardChanges` takes an empty first record to mean that its host has already waited for renewals. But `OwnRecord::StartPublishing` does not wait on a joiner.
 
-**Tests.** Script: `operations/shard_is_absent_before_first_renewal` with `--trigger joiner`.
+**Fix.** Every host awaits the previous incarnation's shards for 30 s, whatever the new record has; see [the design](../directory-absent-and-unknown.md#renewals).
+
+**Tests.** `RenewalTest`. Script: `operations/shard_is_absent_before_first_renewal` with `--trigger joiner`.

@@ -1,6 +1,6 @@
 # K2007: A lead that has just restarted reports that no host serves its own host's shards
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -12,4 +12,6 @@ Other leads do the same for a late process if they restart together with its hos
 
 **Cause.** The fix of K1966 needs the previous incarnation's record in the lead's table. A host does not store its own: `OwnRecord::HandleRival` only delays its publication, and look-ups ignore `renewal_deadline_`.
 
-**Tests.** Script: `operations/shard_is_absent_before_first_renewal` with `--trigger local_lead`.
+**Fix.** A host awaits its own previous shards too, and a load copies what its source awaits; see [the design](../directory-absent-and-unknown.md#renewals).
+
+**Tests.** `RenewalTest`. Script: `operations/shard_is_absent_before_first_renewal` with `--trigger local_lead`.

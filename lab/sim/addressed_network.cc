@@ -109,6 +109,12 @@ std::shared_ptr<const Machine::Replies> Machine::Serve(std::vector<uint64_t> sha
   return replies;
 }
 
+void Machine::Disconnect() {
+  registration_.reset();
+  registration_id_ = 0;
+  GetMutableNode().HandleDisconnect(kMachineClientId);
+}
+
 std::shared_ptr<const Machine::Replies> Machine::Gather(std::vector<uint64_t> shard_ids,
                                                         std::string_view request,
                                                         Duration timeout) {

@@ -42,6 +42,8 @@ class Machine final : private Environment {
   // Replaces the job's registration, which it renews at each start. A call's reply is the text
   // "<version>/<shard id>/<request>".
   std::shared_ptr<const Replies> Serve(std::vector<uint64_t> shard_ids, std::string version = "");
+  // Ends all of the job's registrations.
+  void Disconnect();
   std::shared_ptr<const Replies> Gather(std::vector<uint64_t> shard_ids, std::string_view request,
                                         Duration timeout);
 

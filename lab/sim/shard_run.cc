@@ -151,12 +151,12 @@ class ShardRun final : private SimulatedJob, private EventSink {
   }
 
   // Makes half of the kills planned restarts, after which the clients repeat their gathers. Also
-  // notes the hosts that do not serve throughout.
+  // notes the hosts whose processes do not run throughout.
   void PrepareRestarts(const std::vector<Fault>& faults) {
     using enum FaultKind;
     for (const Fault& fault : faults) {
-      if (fault.kind != kKill && fault.kind != kPowerLoss && fault.kind != kClientRestart) continue;
-      restarted_hosts_.insert(fault.hosts.begin(), fault.hosts.end());
+      if (fault.kind == kPowerLoss || fault.kind == kClientRestart)
+        restarted_hosts_.insert(fault.hosts.begin(), fault.hosts.end());
       if (fault.kind != kKill || fault.duration.count() % 2 != 0) continue;
       cluster_.GetQueue().Schedule(Time(fault.start), [this, hosts = fault.hosts] {
         for (const HostId host : hosts) {
@@ -168,9 +168,14 @@ class ShardRun final : private SimulatedJob, private EventSink {
 
   // `error` is that of the aggregator of `partition`.
   void CheckAbsence(uint64_t partition, const Error& error) {
-    if (error.code != ErrorCode::kNotFound || !error.message.starts_with("no host serves")) return;
+    if (error.code != ErrorCode::kNotFound) return;
     for (size_t index = partition; index < aggregator_hosts_.size(); index += partition_count_) {
       const HostId host = aggregator_hosts_[index];
+      const std::string refusal =
+          fmt::format("does not serve shard {} of {:?} on host {}", partition, kAggregatorService,
+                      cluster_.GetHost(host).GetNodeId());
+      if (!error.message.starts_with("no host serves") && !error.message.ends_with(refusal))
+        continue;
       if (!restarted_hosts_.contains(host) && cluster_.GetHost(host).GetIdConflictCount() == 0)
         return AddViolation("shards/false-absence",
                             fmt::format("{}, but host {} does", error.message, host));

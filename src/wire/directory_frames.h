@@ -22,6 +22,9 @@ enum class RecordState : uint8_t {
   kSuspected,  // Another host has found it silent, or it has stopped and is expected to restart.
   kDeparted,   // A joiner has stopped.
   kRefused,    // A joiner has an id that a cluster file lists, and must take another.
+  // No state of a record. The frame has the registrations that the host's processes may still
+  // renew, as an encoded list, and `sequence` is the time left for that in milliseconds.
+  kAwaited,
 };
 
 // Of two versions of one host's record, the greater replaces the other.
@@ -36,12 +39,12 @@ struct RecordVersion {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(sequence, Fixed64{boot_id}, state);
-    codec.Require(sequence < uint64_t{1} << 62 && state <= RecordState::kRefused);
+    codec.Require(sequence < uint64_t{1} << 62 && state <= RecordState::kAwaited);
   }
 };
 
 // One part of an encoded HostRecord. A live record has bytes, and a suspected one may have them
-// if the query `accepts_lost_records`.
+// if the query `accepts_lost_records`. Only such a query gets frames of kAwaited.
 struct RecordFrame {
   HostId host = kUnknownHost;
   RecordVersion version;
@@ -54,10 +57,11 @@ struct RecordFrame {
   void Serialize(Codec& codec) {
     codec(host, version, request_id, size, part_index, part);
     const size_t offset = part_index * kRecordPartBytes;
+    const bool is_awaited = version.state == RecordState::kAwaited;
     codec.Require(host != kUnknownHost && size <= kMaxRecordBytes &&
-                  ((size > 0) == (version.state == RecordState::kLive) ||
+                  ((size > 0) == (version.state == RecordState::kLive || is_awaited) ||
                    (version.state == RecordState::kSuspected && request_id != 0)) &&
-                  (offset < size || part_index == 0) &&
+                  (!is_awaited || request_id != 0) && (offset < size || part_index == 0) &&
                   part.size() == std::min(size - offset, kRecordPartBytes));
   }
 };

@@ -13,6 +13,8 @@ namespace coflow {
 // The encoded size of one host's record, and the part of it that one user's registrations may take.
 inline constexpr size_t kMaxRecordBytes = 16 << 10;
 inline constexpr size_t kMaxUserRecordBytes = 8 << 10;
+// Room for the name, the address and the labels, which a reload can change.
+inline constexpr size_t kMaxIdentityBytes = 1 << 10;
 
 // The shards that one process serves.
 struct ShardRegistration {

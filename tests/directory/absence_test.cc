@@ -19,9 +19,10 @@ class AbsenceTest : public DirectoryTest {
         network->RunUntil([&] { return SummarizeGather(*replies).status.has_value(); }, 30s));
     return SummarizeGather(*replies);
   }
-  std::shared_ptr<const Machine::Replies> GatherByHost(Machine& lead,
-                                                       const std::vector<HostId>& hosts) {
-    GatherRequest request{.service = AddressedNetwork::kService,
+  std::shared_ptr<const Machine::Replies> GatherByHost(
+      Machine& lead, const std::vector<HostId>& hosts,
+      const char* service = AddressedNetwork::kService) {
+    GatherRequest request{.service = service,
                           .deadline = network->GetTime() + 1s,
                           .timeout = 1s,
                           .requests = {MemoryPayload::Copy({})}};
@@ -84,7 +85,8 @@ TEST_F(AbsenceTest, HostsThatRestartTogetherLoadFromThoseThatKeptRunning) {
 TEST_F(AbsenceTest, HostsThatAllStartTogetherLearnThatAShardIsUnserved) {
   network.emplace(AddressedNetworkOptions{.listed_count = 40});
   ServeOwnShards();
-  network->RunFor(1500ms);
+  // Hosts without data directories await the joiners of an earlier incarnation for 3 s.
+  network->RunFor(3500ms);
   for (Machine& lead : network->machines)
     ExpectShardError(lead, kUnservedShard, ErrorCode::kNotFound);
 }
@@ -187,8 +189,8 @@ TEST_F(AbsenceTest, KnownBugShardThatACutOffHostTakesOnIsAbsent) {
   ExpectCompleteGather(GetMachine(0), {20});
 }
 
-// K1955, which is open too. The listed hosts have no data directories.
-TEST_F(AbsenceTest, KnownBugShardOfAJoinerIsAbsentAfterAllListedHostsRestart) {
+// K1955. The listed hosts have no data directories.
+TEST_F(AbsenceTest, ShardOfAJoinerIsUnavailableAfterAllListedHostsRestart) {
   Start({.listed_count = 2}, 1);
   ServeOwnShards();
   network->RunFor(1s);
@@ -196,25 +198,144 @@ TEST_F(AbsenceTest, KnownBugShardOfAJoinerIsAbsentAfterAllListedHostsRestart) {
   GetMachine(2).SetPaused(true);
   for (const size_t index : {0, 1}) GetMachine(index).StartListed();
   network->RunFor(1500ms);
-  EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 2, ErrorCode::kUnavailable), "errors");
+  ExpectShardError(GetMachine(0), 2, ErrorCode::kUnavailable);
   GetMachine(2).SetPaused(false);
   ASSERT_TRUE(WaitUntilConverged(10s));
   ExpectCompleteGather(GetMachine(0), {2});
+  network->RunFor(2s);
+  ExpectShardError(GetMachine(0), kUnservedShard, ErrorCode::kNotFound);
 }
 
-// K1966.
-TEST_F(AbsenceTest, ShardIsUnavailableWhileItsProcessMayStillRenewIt) {
-  Start({.listed_count = 3});
-  ServeOwnShards();
-  GetMachine(2).Submit(ServeRequest{AddressedNetwork::kService, {.shard_ids = {20}}});
+// K2001.
+TEST_F(AbsenceTest, ReplicaOfAnotherVersionDoesNotReplaceALostHost) {
+  Start({.listed_count = 4});
+  GetMachine(1).Serve({0}, "v1");
+  GetMachine(2).Serve({1}, "v1");
+  network->RunFor(5s);
+  Isolate(2);
+  network->RunFor(20s);
+  for (const std::vector<uint64_t>& ids : {MakeShardIds(2), MakeShardIds(3), MakeShardIds(1)}) {
+    GetMachine(3).Serve(ids, "v2");
+    network->RunFor(1s);
+  }
+  const auto gather_shard = [&](std::optional<std::string> version) {
+    return WaitForGather(GetMachine(0).Submit(GatherRequest{.service = AddressedNetwork::kService,
+                                                            .deadline = network->GetTime() + 1s,
+                                                            .timeout = 1s,
+                                                            .requests = {MemoryPayload::Copy({})},
+                                                            .shard_ids = {1},
+                                                            .version = std::move(version)}))
+        .errors;
+  };
+  EXPECT_THAT(gather_shard("v1"), ElementsAre(Pair(0, ErrorCode::kUnavailable)));
+  EXPECT_THAT(gather_shard("v2"), ElementsAre(Pair(0, ErrorCode::kNotFound)));
+  // The gather has to choose "v2", but its caller would also take the lost host's version.
+  GetMachine(1).Serve({0}, "v2");
   network->RunFor(1s);
-  GetMachine(2).Stop();
-  GetMachine(2).StartListed();
-  network->RunFor(300ms);
-  ExpectCompleteGather(GetMachine(0), {2});
-  ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable);
-  network->RunFor(2s);
-  ExpectShardError(GetMachine(0), 20, ErrorCode::kNotFound);
+  EXPECT_THAT(gather_shard(std::nullopt), ElementsAre(Pair(0, ErrorCode::kUnavailable)));
+  network->RunFor(11min);
+  EXPECT_THAT(gather_shard(std::nullopt), ElementsAre(Pair(0, ErrorCode::kNotFound)));
+}
+
+// The server is machine 2, which is listed, or machine 3, a joiner. It has a late process, which
+// serves kLateShard and does not renew it by itself.
+class RenewalTest : public AbsenceTest,
+                    public testing::WithParamInterface<std::tuple<size_t, bool, bool>> {
+ protected:
+  static constexpr uint64_t kLateShard = 20;
+
+  RenewalTest() {
+    Start({.listed_count = 3}, 1);
+    Serve(0, {0});
+    if (has_timely_process_) Serve(server_index_, {server_index_});
+    RegisterLateShard();
+    network->RunFor(5s);
+  }
+  Machine& GetServer() { return GetMachine(server_index_); }
+  void RegisterLateShard() {
+    GetServer().Submit(ServeRequest{AddressedNetwork::kService, {.shard_ids = {kLateShard}}});
+  }
+  void Restart(Machine& machine) {
+    const HostId host = machine.GetHostId();
+    is_killed_ ? machine.Kill() : machine.Stop();
+    network->RunFor(10ms);
+    machine.GetIndex() < 3 ? machine.StartListed() : machine.Join(&GetMachine(0), host);
+  }
+  // At every lead, in gathers that start `interval` apart.
+  void ExpectErrors(uint64_t shard_id, ErrorCode code, int count = 1, Duration interval = 0ms) {
+    std::vector<std::shared_ptr<const Machine::Replies>> gathers;
+    for (; count > 0; --count, network->RunFor(interval)) {
+      for (Machine& lead : network->machines) gathers.push_back(lead.Gather({shard_id}, "", 1s));
+    }
+    for (size_t index = 0; index < gathers.size(); ++index) {
+      ASSERT_THAT(WaitForGather(gathers[index]).errors, ElementsAre(Pair(0, code)))
+          << "gather " << index << " of shard " << shard_id;
+    }
+  }
+
+  const size_t server_index_ = std::get<0>(GetParam());
+  const bool is_killed_ = std::get<1>(GetParam());
+  const bool has_timely_process_ = std::get<2>(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(, RenewalTest,
+                         testing::Combine(testing::Values(2, 3), testing::Bool(), testing::Bool()));
+
+// K1966 and K2005 to K2007.
+TEST_P(RenewalTest, ShardIsUnavailableUntilTheRenewalTimeout) {
+  Restart(GetServer());
+  ExpectErrors(kLateShard, ErrorCode::kUnavailable, 30, 1ms);
+  ExpectErrors(kUnservedShard, ErrorCode::kNotFound);
+  ExpectErrors(kLateShard, ErrorCode::kUnavailable, 54, 500ms);
+  if (has_timely_process_) ExpectCompleteGather(GetMachine(0), {server_index_});
+  network->RunFor(5s);
+  ExpectErrors(kLateShard, ErrorCode::kNotFound);
+}
+
+TEST_P(RenewalTest, LeadsThatStartLaterAwaitTheRenewalForNoLonger) {
+  for (int count = 0; count < 2; ++count) {
+    Restart(GetServer());
+    network->RunFor(2s);
+  }
+  network->RunFor(15s);
+  Restart(GetMachine(1));
+  network->AddMachine().Join(&GetMachine(0));
+  ExpectErrors(kLateShard, ErrorCode::kUnavailable, 10, 1s);
+  network->RunFor(5s);
+  ExpectErrors(kLateShard, ErrorCode::kNotFound);
+}
+
+TEST_P(RenewalTest, RenewedShardIsAbsentOnceItsProcessEnds) {
+  Restart(GetServer());
+  network->RunFor(10s);
+  RegisterLateShard();
+  network->RunFor(1s);
+  for (Machine& lead : network->machines)
+    EXPECT_THAT(WaitForGather(lead.Gather({kLateShard}, "", 1s)).replies, SizeIs(1));
+  GetServer().Disconnect();
+  network->RunFor(200ms);
+  ExpectErrors(kLateShard, ErrorCode::kNotFound);
+}
+
+TEST_P(RenewalTest, ShardStaysUnavailableIfItsHostFailsBeforeTheRenewal) {
+  Restart(GetServer());
+  network->RunFor(22s);
+  GetServer().Kill();
+  for (int count = 0; count < 4; ++count) {
+    network->RunFor(15s);
+    ExpectShardError(GetMachine(0), kLateShard, ErrorCode::kUnavailable);
+  }
+}
+
+TEST_P(RenewalTest, CallByHostIsUnavailableUntilTheRenewal) {
+  Restart(GetServer());
+  const auto call_other_service = [&] {
+    return WaitForGather(GatherByHost(GetMachine(0), {GetServer().GetHostId()}, "other")).errors;
+  };
+  network->RunFor(100ms);
+  EXPECT_THAT(call_other_service(), ElementsAre(Pair(0, ErrorCode::kUnavailable)));
+  network->RunFor(1s);
+  EXPECT_THAT(call_other_service(), ElementsAre(Pair(0, ErrorCode::kNotFound)));
 }
 
 TEST_F(AbsenceTest, HostThatStartsDuringAPartitionLearnsTheShardsOfTheLostHosts) {

@@ -27,7 +27,8 @@ TEST_F(DirectoryTest, FirstGatherOfAJoinerCompletes) {
 TEST_F(DirectoryTest, StoppedJoinerLeavesAtOnceAndGetsItsIdAgain) {
   Start({.listed_count = 3}, 10);
   ServeOwnShards();
-  network->RunFor(1s);
+  // Hosts without data directories await the joiners of an earlier incarnation for 3 s.
+  network->RunFor(3s);
   Machine& joiner = GetMachine(8);
   const HostId id = joiner.GetHostId();
   joiner.Stop();

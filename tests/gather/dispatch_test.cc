@@ -112,6 +112,7 @@ TEST_F(ShardIdTest, AnUpdateSurvivesARestartOfTheNode) {
   ASSERT_TRUE(cluster->GetHost(0).Start());
   cluster->RunFor(1s);
   EXPECT_EQ(GatherShards({2, 3}), "v2");
+  cluster->RunFor(2s);  // Until then, a joiner of the previous incarnation may serve "v1".
   EXPECT_EQ(RunGather(MakeRequest({1}, "v1")).error, ErrorCode::kNotFound);
 }
 

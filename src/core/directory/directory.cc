@@ -15,7 +15,7 @@ constexpr BucketSet kAllBuckets = ~BucketSet{0};
 }  // namespace
 
 Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& peers,
-                     bool has_run_before)
+                     bool may_have_run_before)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
@@ -25,8 +25,9 @@ Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& pe
       monitor_(services, transmitter, peers, rings_, pusher_,
                [this](HostId host) { SuspectHost(host); }),
       loader_(
-          services, peers, puller_, has_run_before, [this] { HandleLoadChange(); },
-          [this] { AddSuccessorsAsSources(); }) {
+          services, peers, puller_, may_have_run_before, [this] { HandleLoadChange(); },
+          [this] { AddSuccessorsAsSources(); }),
+      may_have_run_before_(may_have_run_before) {
   if (!services.options.joiner_link_mbps) return;
   peers.AddCapability(Capability::kJoiner);
   Activate(std::nullopt);
@@ -81,23 +82,42 @@ void Directory::AddSuccessorsAsSources() {
   }
 }
 
-Error Directory::ExplainAbsence(Error not_found, uint32_t owner_uid, std::string_view service,
-                                std::optional<std::string_view> version,
-                                std::optional<uint64_t> shard_id) {
+Error Directory::ExplainAbsence(Error not_found, const ShardQuery& query) {
   std::string cause;
-  if (const auto host = table_.FindLostReplica(owner_uid, service, version, shard_id)) {
-    cause = fmt::format("host {} did until it stopped responding", *host);
+  if (const auto lost_host = table_.FindLostReplica(query)) {
+    cause = fmt::format("host {} did until it stopped responding", *lost_host);
+  } else if (const auto host = table_.FindAwaitedReplica(query)) {
+    cause = fmt::format(
+        "host {} did until its node stopped, and the process may still renew its "
+        "registration",
+        *host);
   } else if (!IsComplete()) {
     cause = IsLoaded() ? "it is cut off from other hosts" : "it has not loaded its directory";
+  } else if (has_previous_version_ && !has_previous_record_ && HasJustStarted()) {
+    cause = "it has just restarted, and a process may still renew its registration";
   } else {
     return not_found;
   }
+  const std::string_view version = query.version.value_or("");
   return {ErrorCode::kUnavailable,
           fmt::format("host {} knows no host that serves {}service {:?}{} for uid {}; {}",
                       services_.options.host,
-                      shard_id ? fmt::format("shard {} of ", *shard_id) : "", service,
-                      version.value_or("").empty() ? "" : fmt::format(" version {:?}", *version),
-                      owner_uid, cause)};
+                      query.shard_id ? fmt::format("shard {} of ", *query.shard_id) : "",
+                      query.service, version.empty() ? "" : fmt::format(" version {:?}", version),
+                      query.owner_uid, cause)};
+}
+
+// No record has the registrations without shard ids, so only the time since the start covers them.
+Error Directory::ExplainRefusal(Error not_found, const ShardQuery& query) {
+  const bool may_lack_own_record = query.shard_id && !IsLoaded();
+  if (!may_lack_own_record &&
+      !(HasJustStarted() && (may_have_run_before_ || has_previous_version_)) &&
+      !table_.IsRenewalAwaited(services_.options.host, query)) {
+    return not_found;
+  }
+  return {ErrorCode::kUnavailable,
+          not_found.message +
+              "; that host has just started, and a process may still renew its registration"};
 }
 
 void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
@@ -172,6 +192,7 @@ void Directory::HandleLabels() {
 void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& frame) {
   Activate(origin.peer);
   puller_.CountFrame(origin.peer, frame);
+  if (frame.version.state == RecordState::kAwaited) return HandleAwaitedRenewals(frame);
   const bool is_own = frame.host == services_.options.host;
   const bool is_pushed = frame.request_id == 0;
   if (is_own && frame.version.boot_id == services_.options.boot_id &&
@@ -182,6 +203,7 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
   if (is_own || table_.IsNewer(frame.host, frame.version)) {
     std::optional<std::vector<std::byte>> bytes = transport_.AssembleRecord(frame);
     if (!bytes) return;
+    if (is_own) HandleOwnRecord(frame.version, *bytes);
     if (frame.version.state != RecordState::kLive) bytes->clear();
     if (is_own) return own_record_.HandleRival(frame.version, *bytes);
     if (!table_.MergeRecord(frame.host, frame.version, std::move(*bytes))) {
@@ -204,6 +226,33 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
   } else if (frame.host == origin.peer && frame.part_index == 0) {
     CorrectPeer(origin.peer, frame.version);
   }
+}
+
+void Directory::HandleAwaitedRenewals(const RecordFrame& frame) {
+  const std::optional<std::vector<std::byte>> bytes = transport_.AssembleRecord(frame);
+  if (!bytes) return;
+  std::vector<ShardRegistration> registrations;
+  Decoder decoder(*bytes);
+  decoder(registrations);
+  if (!decoder.IsValid() || std::cmp_greater(frame.version.sequence, kRenewalTimeout / 1ms)) {
+    ++services_.metrics.malformed_datagrams;
+    return;
+  }
+  const Duration time_left = static_cast<int64_t>(frame.version.sequence) * 1ms;
+  const bool is_own = frame.host == services_.options.host;
+  table_.AwaitRenewals(
+      frame.host, registrations,
+      is_own ? services_.node_start_time + kRenewalTimeout : services_.now + time_left);
+}
+
+void Directory::HandleOwnRecord(const RecordVersion& version, Bytes bytes) {
+  if (version.boot_id == services_.options.boot_id) return;
+  has_previous_version_ |= version.state == RecordState::kSuspected;
+  const std::optional<HostRecord> record = DecodeHostRecord(bytes);
+  if (!record) return;
+  has_previous_record_ = true;
+  table_.AwaitRenewals(services_.options.host, record->registrations,
+                       services_.node_start_time + kRenewalTimeout);
 }
 
 // The peer then refutes a suspicion, outranks an earlier incarnation, or gives up its id.
@@ -252,7 +301,8 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const DirectoryDigestF
 // A joiner's query says nothing about the directory, which it has yet to load.
 void Directory::HandleFrame(const DatagramOrigin& origin, const RecordQueryFrame& frame) {
   Activate(std::nullopt);
-  puller_.HandleQuery(origin.peer, frame, IsLoaded(), loader_.AwaitsSilentHosts());
+  puller_.HandleQuery(origin.peer, frame, table_.GetRenewals(), IsLoaded(),
+                      loader_.AwaitsSilentHosts());
 }
 
 void Directory::SendDigest(HostId peer, bool is_response) {

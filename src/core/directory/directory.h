@@ -16,8 +16,9 @@ namespace coflow {
 
 class Directory {
  public:
-  // `has_run_before`: this host is known to have had an earlier incarnation.
-  Directory(NodeServices& services, Transmitter& transmitter, Peers& peers, bool has_run_before);
+  // `may_have_run_before`: nothing shows that this is the host's first incarnation.
+  Directory(NodeServices& services, Transmitter& transmitter, Peers& peers,
+            bool may_have_run_before);
 
   // Adds or replaces the registration that the caller numbers `id`. Local look-ups show it at once,
   // or within milliseconds after another change.
@@ -62,10 +63,11 @@ class Directory {
     return IsLoaded() && services_.now >= divided_end_time_ &&
            !table_.IsCutOff(loader_.GetListedPeerCount());
   }
-  // For a look-up without a result: returns `not_found` if no host serves the shard in the version,
-  // and kUnavailable if that is unknown. An absent argument matches any.
-  Error ExplainAbsence(Error not_found, uint32_t owner_uid, std::string_view service,
-                       std::optional<std::string_view> version, std::optional<uint64_t> shard_id);
+  // For a look-up without a result: returns `not_found` if no host serves the shard, and
+  // kUnavailable if that is unknown.
+  Error ExplainAbsence(Error not_found, const ShardQuery& query);
+  // The same for a call that no registration of this host takes.
+  Error ExplainRefusal(Error not_found, const ShardQuery& query);
 
   // Whether `host` is this host, is in the cluster file, or has joined.
   [[nodiscard]] bool ContainsHost(HostId host) const {
@@ -121,6 +123,12 @@ class Directory {
   void ExpectHost(HostId host);
   // Sends digests to a few hosts of the cluster file that may still be inactive.
   void ActivateListedHosts();
+  void HandleAwaitedRenewals(const RecordFrame& frame);
+  // Learns from a record with this host's id what an earlier incarnation has served.
+  void HandleOwnRecord(const RecordVersion& version, Bytes bytes);
+  [[nodiscard]] bool HasJustStarted() const {
+    return services_.now < services_.node_start_time + kRegistrationRenewalTime;
+  }
   void HandlePullEnd(PullResult result);
   void HandleLoadChange();
   void AddSuccessorsAsSources();
@@ -147,6 +155,10 @@ class Directory {
   SuccessorMonitor monitor_;
   IdAllocator id_allocator_{services_, store_};
   DirectoryLoader loader_;
+  const bool may_have_run_before_;
+  // A host of 0.7.0 sends the suspected record of an earlier incarnation without its bytes.
+  bool has_previous_version_ = false;
+  bool has_previous_record_ = false;
   bool is_active_ = false;
   Time divided_end_time_ = Time::min();  // Until then, a peer is known to have missing records.
   HostId load_source_ = kUnknownHost;    // The last host that has shown an active directory.

@@ -25,18 +25,19 @@ constexpr Duration kIdleLoadRoundInterval = 1s;  // After kMaxLoadWaitTime.
 }  // namespace
 
 DirectoryLoader::DirectoryLoader(NodeServices& services, const Peers& peers, RecordPuller& puller,
-                                 bool has_run_before, std::function<void()> on_change,
+                                 bool may_have_run_before, std::function<void()> on_change,
                                  std::function<void()> on_round)
     : services_(services),
       peers_(peers),
       puller_(puller),
       on_change_(std::move(on_change)),
       on_round_(std::move(on_round)),
-      contact_deadline_(has_run_before ? services.now + kFounderWaitTime : Time::min()) {
+      contact_deadline_(may_have_run_before ? services.now + kFounderWaitTime : Time::min()) {
   HandleMembership();
   const NodeOptions& options = services.options;
   if (options.get_verified_boot_id) verified_peer_count_ = listed_peer_count_;
-  if (!options.joiner_link_mbps && !has_run_before && verified_peer_count_ == listed_peer_count_) {
+  if (!options.joiner_link_mbps && !may_have_run_before &&
+      verified_peer_count_ == listed_peer_count_) {
     state_ = LoadState::kLoaded;
     timer_.Stop();
   }

@@ -20,7 +20,7 @@ class DirectoryLoader {
   // `on_change` runs after each change of the state to kPartial or kLoaded, and `on_round` before
   // each round of probes in kPartial, so that it can add sources.
   DirectoryLoader(NodeServices& services, const Peers& peers, RecordPuller& puller,
-                  bool has_run_before, std::function<void()> on_change,
+                  bool may_have_run_before, std::function<void()> on_change,
                   std::function<void()> on_round);
 
   [[nodiscard]] LoadState GetState() const { return state_; }

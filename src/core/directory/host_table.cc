@@ -24,16 +24,18 @@ size_t CountRegisteredShards(const HostRecord& record) {
   return count;
 }
 
-std::optional<HostId> FindIndexedReplica(const ServiceEntry* entry,
-                                         std::optional<std::string_view> version,
-                                         std::optional<uint64_t> shard_id) {
+// `accepts_replica(version, host)` is asked about each replica of the query's shard.
+std::optional<HostId> FindIndexedReplica(
+    const ServiceEntry* entry, const ShardQuery& query,
+    absl::FunctionRef<bool(std::string_view, HostId)> accepts_replica) {
   if (entry == nullptr) return std::nullopt;
-  for (const auto& [name, version_entry] : entry->versions) {
-    if (version.value_or(name) != name && name != kAnyVersion) continue;
-    const auto& replicas = version_entry.replicas;
-    if (const auto found = shard_id ? replicas.find(*shard_id) : replicas.begin();
-        found != replicas.end()) {
-      return found->second.front();
+  for (const auto& [name, version] : entry->versions) {
+    if (!query.accepts_other_versions && !query.MatchesVersion(name)) continue;
+    const auto& replicas = version.replicas;
+    const auto found = query.shard_id ? replicas.find(*query.shard_id) : replicas.begin();
+    if (found == replicas.end()) continue;
+    for (const HostId host : found->second) {
+      if (accepts_replica(name, host)) return host;
     }
   }
   return std::nullopt;
@@ -213,19 +215,49 @@ bool HostTable::IsCutOff(size_t listed_peer_count) const {
   return listed_peer_count > 0 && 2 * stable_count > listed_peer_count + 1;
 }
 
-std::optional<HostId> HostTable::FindLostReplica(uint32_t owner_uid, std::string_view service,
-                                                 std::optional<std::string_view> version,
-                                                 std::optional<uint64_t> shard_id) {
-  const auto host =
-      FindIndexedReplica(lost_index_.FindService(owner_uid, service), version, shard_id);
-  return host ? host
-              : FindIndexedReplica(renewal_index_.FindService(owner_uid, service), version,
-                                   shard_id);
+// A version that only hosts have which are lost for long has been retired.
+std::optional<HostId> HostTable::FindLostReplica(const ShardQuery& query) {
+  const ServiceEntry* live = index_.FindService(query.owner_uid, query.service);
+  return FindIndexedReplica(lost_index_.FindService(query.owner_uid, query.service), query,
+                            [&](std::string_view version, HostId host) {
+                              return query.MatchesVersion(version) ||
+                                     (live != nullptr && live->versions.contains(version)) ||
+                                     !IsLostForLong(*store_.Find(host));
+                            });
+}
+
+std::optional<HostId> HostTable::FindAwaitedReplica(const ShardQuery& query) {
+  return FindIndexedReplica(renewals_.FindService(query.owner_uid, query.service), query,
+                            [](std::string_view, HostId) { return true; });
+}
+
+bool HostTable::IsRenewalAwaited(HostId host, const ShardQuery& query) {
+  const ServiceEntry* service = renewals_.FindService(query.owner_uid, query.service);
+  if (!query.shard_id) return service != nullptr && service->registration_counts.contains(host);
+  return FindIndexedReplica(service, query,
+                            [&](std::string_view, HostId replica) { return replica == host; })
+      .has_value();
+}
+
+bool HostTable::IsLostForLong(const StoredRecord& lost) const {
+  return services_.now >= lost.change_time + kTombstoneLifetime;
+}
+
+void HostTable::AwaitRenewals(HostId host, std::span<const ShardRegistration> registrations,
+                              Time expiry) {
+  if (expiry <= services_.now) return;
+  renewals_.AddRegistrations(host, registrations, expiry);
+  if (store_.IsLive(host))
+    renewals_.EraseRenewedShards(host, DecodeHostRecord(store_.Find(host)->bytes)->registrations);
 }
 
 void HostTable::RecordShardChanges(HostId host, StoredRecord& stored, bool has_restarted,
                                    const HostRecord* record) {
-  HostRecord old_record = DecodeHostRecord(stored.bytes).value_or(HostRecord());
+  const HostRecord old_record = DecodeHostRecord(stored.bytes).value_or(HostRecord());
+  // The processes of a joiner that departs may be waiting for its restart.
+  if (has_restarted || record == nullptr) {
+    renewals_.AddRegistrations(host, old_record.registrations, services_.now + kRenewalTimeout);
+  }
   if (!has_restarted) {
     for (const ShardRegistration& registration : old_record.registrations)
       EraseReplacedShards(stored, registration);
@@ -233,60 +265,47 @@ void HostTable::RecordShardChanges(HostId host, StoredRecord& stored, bool has_r
   if (record == nullptr) return;
   if (CountRegisteredShards(*record) > CountRegisteredShards(old_record))
     stored.last_gain_time = services_.now;
-  // The first renewal publishes the record. Without one, its host has waited for them itself.
-  if (!has_restarted || record->registrations.empty() || awaited_renewals_.contains(host)) return;
-  renewal_index_.ReplaceRegistrations(services_.now, host, {}, old_record.registrations);
-  awaited_renewals_[host] = {services_.now + kRegistrationRenewalTime,
-                             std::move(old_record.registrations)};
-  renewal_timer_.SetIfEarlier(services_.now + kRegistrationRenewalTime);
+  // The first record of a host may only be new to this one.
+  if (!stored.bytes.empty())
+    renewals_.EraseTakenShards(host, old_record.registrations, record->registrations);
+  renewals_.EraseRenewedShards(host, record->registrations);
 }
 
 // A replica that has run beside a lost one says nothing about it, unless that has been lost for
 // long.
 void HostTable::EraseReplacedShards(const StoredRecord& stored,
                                     const ShardRegistration& registration) {
-  const ServiceEntry* service =
-      lost_index_.FindService(registration.owner_uid, registration.service);
-  if (service == nullptr) return;
-  absl::btree_set<HostId> hosts;
-  for (const auto& [name, version] : service->versions) {
-    for (const uint64_t id : registration.shard_ids) {
-      if (const auto found = version.replicas.find(id); found != version.replicas.end())
-        hosts.insert(found->second.begin(), found->second.end());
-    }
-  }
-  for (const HostId host : hosts) {
-    StoredRecord& lost = *store_.Find(host);
+  for (const HostId host : lost_index_.ListReplicas(registration)) {
+    const StoredRecord& lost = *store_.Find(host);
     // It became lost at `change_time`, which is kSuspicionTimeout after its suspicion.
-    if (stored.last_gain_time < lost.change_time - kSuspicionTimeout &&
-        services_.now < lost.change_time + kTombstoneLifetime) {
+    if (stored.last_gain_time < lost.change_time - kSuspicionTimeout && !IsLostForLong(lost))
       continue;
-    }
-    SetRecordLost(host, lost, false);
-    HostRecord record = *DecodeHostRecord(lost.bytes);
-    for (ShardRegistration& other : record.registrations) {
-      if (other.owner_uid != registration.owner_uid || other.service != registration.service)
-        continue;
-      std::erase_if(other.shard_ids, [&](uint64_t id) {
-        return std::ranges::binary_search(registration.shard_ids, id);
-      });
-    }
-    std::erase_if(record.registrations, [](const auto& other) { return other.shard_ids.empty(); });
-    lost.bytes = Encode(record);
-    SetRecordLost(host, lost, true);
+    EditLostRecord(host, [&](HostRecord& record) {
+      EraseShards(record.registrations, {&registration, 1});
+    });
   }
 }
 
-void HostTable::ExpireRenewals() {
-  absl::erase_if(awaited_renewals_, [this](const auto& item) {
-    const auto& [expiry, registrations] = item.second;
-    if (expiry > services_.now) {
-      renewal_timer_.SetIfEarlier(expiry);
-      return false;
-    }
-    renewal_index_.ReplaceRegistrations(services_.now, item.first, registrations, {});
-    return true;
-  });
+// Nothing is known of the renewals at a host that has become silent, so they join its lost record.
+void HostTable::HandleRenewalExpiry(HostId host,
+                                    const std::vector<ShardRegistration>& registrations) {
+  const StoredRecord* stored = store_.Find(host);
+  if (stored == nullptr || stored->version.state != RecordState::kSuspected) return;
+  if (stored->is_listed) {
+    renewals_.AddRegistrations(host, registrations, services_.now + kSuspicionTimeout);
+  } else if (stored->is_lost) {
+    EditLostRecord(
+        host, [&](HostRecord& record) { MergeRegistrations(record.registrations, registrations); });
+  }
+}
+
+void HostTable::EditLostRecord(HostId host, absl::FunctionRef<void(HostRecord&)> edit) {
+  StoredRecord& lost = *store_.Find(host);
+  SetRecordLost(host, lost, false);
+  HostRecord record = *DecodeHostRecord(lost.bytes);
+  edit(record);
+  lost.bytes = Encode(record);
+  SetRecordLost(host, lost, true);
 }
 
 void HostTable::ExpireRecords() {

@@ -1,21 +1,32 @@
 // Merges the records of all hosts, keeps what is derived from them up to date, and expires them.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
 #include "core/directory/handshake_queue.h"
 #include "core/directory/lost_hosts.h"
 #include "core/directory/record_pusher.h"
-#include "core/directory/shard_index.h"
+#include "core/directory/renewal_table.h"
 
 namespace coflow {
 
 // A suspected host stays in look-ups for this long, so that a live one can refute the suspicion.
 inline constexpr Duration kSuspicionTimeout = 5s;
-// Jobs renew their registrations soon after a restart of their daemon.
-inline constexpr Duration kRegistrationRenewalTime = 1s;
+
+// An absent member matches any.
+struct ShardQuery {
+  [[nodiscard]] bool MatchesVersion(std::string_view name) const {
+    return version.value_or(name) == name || name == kAnyVersion;
+  }
+
+  uint32_t owner_uid = 0;
+  std::string_view service;
+  std::optional<std::string_view> version;
+  std::optional<uint64_t> shard_id;
+  bool accepts_other_versions = false;  // The caller has not named `version`.
+};
 
 class HostTable {
  public:
@@ -35,6 +46,9 @@ class HostTable {
   bool MergeRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
   // Keeps the suspected record of a host that has none here, but does not list it.
   void AddLostRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
+  // Awaits the renewal of those `registrations` of an earlier incarnation that `host` lacks.
+  void AwaitRenewals(HostId host, std::span<const ShardRegistration> registrations, Time expiry);
+  RenewalTable& GetRenewals() { return renewals_; }
   // Puts a host of the cluster file on the rings for a short time, although it has no live record.
   void AddExpectedHost(HostId host);
   [[nodiscard]] bool HasExpectedHosts() const { return !expected_hosts_.empty(); }
@@ -49,11 +63,11 @@ class HostTable {
   // Whether this host has lost all its peers, or most hosts of its cluster file, which has
   // `listed_peer_count` others.
   [[nodiscard]] bool IsCutOff(size_t listed_peer_count) const;
-  // A lost host whose last record has the shard in the version, or a restarted one whose processes
-  // may still renew it. An absent argument matches any.
-  std::optional<HostId> FindLostReplica(uint32_t owner_uid, std::string_view service,
-                                        std::optional<std::string_view> version,
-                                        std::optional<uint64_t> shard_id);
+  // A lost host whose last record has the shard.
+  std::optional<HostId> FindLostReplica(const ShardQuery& query);
+  // A host whose processes may still renew the shard.
+  std::optional<HostId> FindAwaitedReplica(const ShardQuery& query);
+  bool IsRenewalAwaited(HostId host, const ShardQuery& query);
   // Call after the cluster file has changed. It visits every record.
   void HandleMembership();
 
@@ -77,7 +91,9 @@ class HostTable {
                           const HostRecord* record);
   // Removes `registration`'s shards from the lost hosts that its host, with `stored`, has replaced.
   void EraseReplacedShards(const StoredRecord& stored, const ShardRegistration& registration);
-  void ExpireRenewals();
+  void HandleRenewalExpiry(HostId host, const std::vector<ShardRegistration>& registrations);
+  [[nodiscard]] bool IsLostForLong(const StoredRecord& lost) const;
+  void EditLostRecord(HostId host, absl::FunctionRef<void(HostRecord&)> edit);
   void ExpireRecords();
   void ExpireTombstone(HostId host, const StoredRecord& stored);
   void EraseHost(HostId host);
@@ -92,10 +108,9 @@ class HostTable {
   uint64_t change_count_ = 0;
   LostHosts lost_hosts_;
   ShardIndex lost_index_;  // Of the records with `is_lost`.
-  // The registrations of the previous incarnations of the hosts that have just restarted.
-  absl::btree_map<HostId, std::pair<Time, std::vector<ShardRegistration>>> awaited_renewals_;
-  ShardIndex renewal_index_;
-  Timer renewal_timer_{services_.timers, [this] { ExpireRenewals(); }};
+  RenewalTable renewals_{services_, [this](HostId host, const auto& registrations) {
+                           HandleRenewalExpiry(host, registrations);
+                         }};
   absl::btree_set<HostId> seeds_;
   HostId last_seed_ = kUnknownHost;   // It stays lost for as long as no other seed responds.
   std::deque<HostId> expired_hosts_;  // Oldest first. Some may have returned.

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kRefutationInterval = 250ms;
 // Storing a record takes time in proportion to its size, up to 1 ms.
 constexpr Duration kMinChangeInterval = 10ms;
-// Room for the name, the address and the labels, which a reload can change.
-constexpr size_t kMaxIdentityBytes = 1 << 10;
 
 }  // namespace
 

@@ -56,7 +56,8 @@ void RecordPuller::HandlePage(HostId peer, const RecordPageFrame& frame) {
   SendQuery();
 }
 
-void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame, bool is_loaded,
+void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame,
+                               const RenewalTable& renewals, bool is_loaded,
                                bool awaits_silent_hosts) {
   const size_t page_bytes = std::clamp(frame.page_bytes, kMinPageBytes, kMaxPageBytes);
   // A smaller page follows a loss, whose cause may be the MTU of the path.
@@ -68,6 +69,8 @@ void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame, bool 
       frame.buckets, frame.first_host, [&](HostId host, const StoredRecord& record) {
         if (sent.byte_count >= page_bytes) return false;
         transport_.PostRecord(peer, host, record, sent, options);
+        if (const auto* entry = frame.accepts_lost_records ? renewals.FindEntry(host) : nullptr)
+          transport_.PostRenewals(peer, host, *entry, sent, options);
         return true;
       });
   transport_.PostFrame(

@@ -36,8 +36,8 @@ class RecordPuller {
   }
   void HandlePage(HostId peer, const RecordPageFrame& frame);
   // The flags are those of RecordPageFrame.
-  void HandleQuery(HostId peer, const RecordQueryFrame& frame, bool is_loaded,
-                   bool awaits_silent_hosts);
+  void HandleQuery(HostId peer, const RecordQueryFrame& frame, const RenewalTable& renewals,
+                   bool is_loaded, bool awaits_silent_hosts);
 
  private:
   void SendQuery();

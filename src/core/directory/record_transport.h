@@ -4,6 +4,7 @@
 #include <list>
 
 #include "core/directory/record_store.h"
+#include "core/directory/renewal_table.h"
 #include "core/peer/peers.h"
 
 namespace coflow {
@@ -36,6 +37,8 @@ class RecordTransport {
   // Adds what it sends to `sent`.
   void PostRecord(HostId peer, HostId host, const StoredRecord& record, SentSize& sent,
                   const RecordOptions& options = {});
+  void PostRenewals(HostId peer, HostId host, const RenewalTable::Entry& entry, SentSize& sent,
+                    const RecordOptions& options);
   // Returns the record's bytes once all of its parts have arrived, from any peers.
   std::optional<std::vector<std::byte>> AssembleRecord(const RecordFrame& frame);
 
@@ -46,6 +49,9 @@ class RecordTransport {
     std::vector<std::byte> bytes;
     uint64_t missing_parts = 0;  // One bit for each.
   };
+
+  void PostParts(HostId peer, HostId host, const RecordVersion& version, Bytes bytes,
+                 SentSize& sent, const RecordOptions& options);
 
   NodeServices& services_;
   Transmitter& transmitter_;

@@ -1,6 +1,7 @@
 // Which hosts serve each shard, according to the records of the directory.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -24,12 +25,21 @@ struct ServiceEntry {
   bool is_called = false;  // This host has looked the service up for a gather.
 };
 
+// Removes from `list` the shards for which a registration of `replicas` answers in the same
+// version.
+void EraseShards(std::vector<ShardRegistration>& list, std::span<const ShardRegistration> replicas);
+// Adds `additions` to `list`, and drops its first registrations if it would not fit a record.
+void MergeRegistrations(std::vector<ShardRegistration>& list,
+                        std::span<const ShardRegistration> additions);
+
 class ShardIndex {
  public:
   // Takes time in proportion to the two lists.
   void ReplaceRegistrations(Time now, HostId host, std::span<const ShardRegistration> old_list,
                             std::span<const ShardRegistration> new_list);
   ServiceEntry* FindService(uint32_t owner_uid, std::string_view service);
+  // The hosts that have a shard for which `registration` answers in the same version.
+  absl::btree_set<HostId> ListReplicas(const ShardRegistration& registration);
 
  private:
   struct KeyLess {

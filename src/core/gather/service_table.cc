@@ -164,6 +164,17 @@ std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint6
 }
 
 Result<CallRoute> ServiceTable::Route(const RequestBody& body, const CallTarget& target) {
+  Result<CallRoute> route = FindRoute(body, target);
+  if (route || route.error().code != ErrorCode::kNotFound) return route;
+  ShardQuery query{body.service_owner_uid, AsText(body.service)};
+  if (body.addressing == Addressing::kById) {
+    query.version = body.version;
+    query.shard_id = target.shard_id;
+  }
+  return tl::unexpected(directory_.ExplainRefusal(std::move(route.error()), query));
+}
+
+Result<CallRoute> ServiceTable::FindRoute(const RequestBody& body, const CallTarget& target) {
   const HostId host = services_.options.host;
   const ServiceNameView name(body.service_owner_uid, AsText(body.service));
   const auto found = services_by_name_.find(name);

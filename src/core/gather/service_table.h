@@ -68,6 +68,7 @@ class ServiceTable {
     RegistrationMap::iterator last;
   };
 
+  Result<CallRoute> FindRoute(const RequestBody& body, const CallTarget& target);
   RegistrationRange FindRegistrations(ClientId client, std::optional<uint64_t> request_id);
   // The services that have the owner and the name of `service`, which is one of them.
   ServiceMap::iterator FindNamesakes(const Service& service);

@@ -34,8 +34,8 @@ Result<GatherVersion> ShardResolver::Resolve(GatherRequest& request,
     const bool is_unversioned = tree->uses.GetBinding(key) == VersionBinding::kUnversioned;
     const std::string version =
         request.version.value_or(is_unversioned ? "" : tree->uses.GetVersion());
-    return tl::unexpected(directory_.ExplainAbsence(std::move(choice.error()), owner_uid,
-                                                    request.service, version, std::nullopt));
+    return tl::unexpected(directory_.ExplainAbsence(std::move(choice.error()),
+                                                    {owner_uid, request.service, version}));
   }
   if (!choice) return tl::unexpected(std::move(choice.error()));
   request.served_version = choice->version;
@@ -120,8 +120,9 @@ Result<> ShardResolver::CheckServed(const GatherRequest& request, size_t shard_i
   const bool has_version =
       request.version || directory_.FindService(owner_uid, request.service) != nullptr;
   return tl::unexpected(directory_.ExplainAbsence(
-      std::move(not_found), owner_uid, request.service,
-      has_version ? std::optional<std::string_view>(version) : std::nullopt, shard_id));
+      std::move(not_found), {owner_uid, request.service,
+                             has_version ? std::optional<std::string_view>(version) : std::nullopt,
+                             shard_id, !request.version}));
 }
 
 }  // namespace coflow

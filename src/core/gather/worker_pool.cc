@@ -3,13 +3,12 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "core/directory/renewal_table.h"
 #include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
 
-// After a restart, a registration that is not renewed for this long counts as ended.
-constexpr Duration kRenewalTimeout = 30s;
 // Half of the least ack delay.
 constexpr Duration kMaxFastRunTime = kGatherTuning.recovery.min_response_timeout;
 // The HandlerTimeModel of a fast service gets one in this many samples.

@@ -1,0 +1,59 @@
+// The registrations that a host has lost with an incarnation, and that their processes may still
+// renew. Only a process can withdraw its registration, so their shards are not absent.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "core/directory/shard_index.h"
+#include "core/services.h"
+
+namespace coflow {
+
+// Jobs that run renew their registrations within this time after a restart of their daemon.
+inline constexpr Duration kRegistrationRenewalTime = 1s;
+// After a restart, a registration that is not renewed for this long counts as ended.
+inline constexpr Duration kRenewalTimeout = 30s;
+
+class RenewalTable {
+ public:
+  struct Entry {
+    Time expiry = Time::min();
+    std::vector<ShardRegistration> registrations;  // Not empty.
+  };
+  // Gets an entry that has expired and is erased. It may add the entry again.
+  using ExpiryCallback = std::function<void(HostId, const std::vector<ShardRegistration>&)>;
+
+  RenewalTable(NodeServices& services, ExpiryCallback on_expiry)
+      : services_(services), on_expiry_(std::move(on_expiry)) {}
+
+  // Also extends the earlier registrations of `host` to `expiry`.
+  void AddRegistrations(HostId host, std::span<const ShardRegistration> registrations, Time expiry);
+  // Removes the shards for which `renewed` answers from the entry of `host`.
+  void EraseRenewedShards(HostId host, std::span<const ShardRegistration> renewed);
+  // The same in all entries, for the shards that `host` has gained by replacing `old_list` with
+  // `new_list`. A replica that has run beside an awaited one says nothing about it.
+  void EraseTakenShards(HostId host, std::span<const ShardRegistration> old_list,
+                        std::span<const ShardRegistration> new_list);
+
+  [[nodiscard]] const Entry* FindEntry(HostId host) const {
+    const auto found = entries_.find(host);
+    return found == entries_.end() ? nullptr : &found->second;
+  }
+  const ServiceEntry* FindService(uint32_t owner_uid, std::string_view service) {
+    return index_.FindService(owner_uid, service);
+  }
+
+ private:
+  void ReplaceEntry(HostId host, Entry entry);
+  void ExpireEntries();
+
+  NodeServices& services_;
+  ExpiryCallback on_expiry_;
+  absl::btree_map<HostId, Entry> entries_;
+  absl::btree_set<std::pair<Time, HostId>> expiries_;
+  ShardIndex index_;
+  Timer timer_{services_.timers, [this] { ExpireEntries(); }};
+};
+
+}  // namespace coflow
