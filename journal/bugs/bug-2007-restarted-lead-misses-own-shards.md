@@ -13,5 +13,6 @@ Other leads do the same for a late process if they restart together with its hos
 **Cause.** The fix of K1966 needs the previous incarnation's record in the lead's table. A host does not store its own: `OwnRecord::HandleRival` only delays its publication, and look-ups ignore `renewal_deadline_`.
 
 **Fix.** A host awaits its own previous shards too, and a load copies what its source awaits; see [the design](../directory-absent-and-unknown.md#renewals).
+That left one gather in about 15 restarts: it had found no registration and so asked for no version, and the renewal came before its look-up of the cause. Such a gather now gets `kUnavailable`.
 
-**Tests.** `RenewalTest`. Script: `operations/shard_is_absent_before_first_renewal` with `--trigger local_lead`.
+**Tests.** `RenewalTest` and `AbsenceTest.ShardThatIsRegisteredAfterTheChoiceOfTheVersionIsNotAbsent`. Script: `operations/shard_is_absent_before_first_renewal` with `--trigger local_lead`.

@@ -237,6 +237,15 @@ TEST_F(AbsenceTest, ReplicaOfAnotherVersionDoesNotReplaceALostHost) {
   EXPECT_THAT(gather_shard(std::nullopt), ElementsAre(Pair(0, ErrorCode::kNotFound)));
 }
 
+// K2007.
+TEST_F(AbsenceTest, ShardThatIsRegisteredAfterTheChoiceOfTheVersionIsNotAbsent) {
+  Start({.listed_count = 2});
+  network->RunFor(3s);
+  const auto replies = GetMachine(0).Gather({0}, "query", 1s);
+  GetMachine(0).Serve({0}, "v1");
+  EXPECT_THAT(WaitForGather(replies).errors, ElementsAre(Pair(0, ErrorCode::kUnavailable)));
+}
+
 // The server is machine 2, which is listed, or machine 3, a joiner. It has a late process, which
 // serves kLateShard and does not renew it by itself.
 class RenewalTest : public AbsenceTest,

@@ -116,9 +116,18 @@ Result<> ShardResolver::CheckServed(const GatherRequest& request, size_t shard_i
       ErrorCode::kNotFound,
       fmt::format("no host serves shard {} of service {:?}{} for uid {}", shard_id, request.service,
                   version.empty() ? "" : fmt::format(" version {:?}", version), owner_uid)};
+  const ServiceEntry* service = directory_.FindService(owner_uid, request.service);
+  if (!request.version && service != nullptr && !service->versions.contains(version) &&
+      std::ranges::any_of(service->versions, [&](const auto& entry) {
+        return entry.second.replicas.contains(shard_id);
+      })) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the versions of service {:?} have changed since the gather chose {:?}, and "
+                     "only another has shard {}",
+                     request.service, version, shard_id);
+  }
   // A gather that has found no replica at all has chosen no version.
-  const bool has_version =
-      request.version || directory_.FindService(owner_uid, request.service) != nullptr;
+  const bool has_version = request.version || service != nullptr;
   return tl::unexpected(directory_.ExplainAbsence(
       std::move(not_found), {owner_uid, request.service,
                              has_version ? std::optional<std::string_view>(version) : std::nullopt,
