@@ -19,8 +19,9 @@ from machine_usage import compute_rates, read_counters
 from timelines import extract_phases
 
 WARMUP_S = 3
-# A step starts its processes this long before its first arrival, for the handshakes.
-SETUP_S = {"bare": 2, "probe": 15, "bench": 20}
+# A step starts its processes this long before its first arrival, for the handshakes and the
+# search for witnesses.
+SETUP_S = {"bare": 2, "probe": 15, "bench": 25}
 CLEANUP_S = {"bare": 2, "probe": 3, "bench": 10}
 
 
@@ -94,23 +95,42 @@ def sleep_until(time_s: float) -> None:
     time.sleep(max(0.0, time_s - time.time()))
 
 
+def measure_catch_up(
+    program: Path, environment: dict[str, str], directory: Path, end_s: float
+) -> list[float]:
+    """Returns the Unix times by which the daemons in `directory` had their witnesses."""
+    times_s: dict[Path, float] = {}
+    while time.time() + 1 < end_s:
+        time.sleep(1)
+        for socket_path in sorted(set(directory.rglob("*.sock")) - set(times_s)):
+            command = [str(program), "metrics", "--json", f"--socket={socket_path}"]
+            result = subprocess.run(command, env=environment, capture_output=True, check=False)
+            if result.returncode != 0 or json.loads(result.stdout)["node"]["catching_up"]:
+                break
+            times_s[socket_path] = time.time()
+    return list(times_s.values())
+
+
 def run_step(step: Step, start_s: float, options: argparse.Namespace) -> None:
     library_path = f"{options.builds / step.build}:{options.builds / 'lib'}"
+    environment = {**os.environ, "LD_LIBRARY_PATH": library_path}
     stem = options.output / step.name
     with open(f"{stem}.json", "w") as output, open(f"{stem}.log", "a") as log:
         process = subprocess.Popen(
-            build_command(step, start_s, options),
-            stdout=output,
-            stderr=log,
-            env={**os.environ, "LD_LIBRARY_PATH": library_path},
+            build_command(step, start_s, options), stdout=output, stderr=log, env=environment
         )
+    setup = {}
+    if step.kind == "bench" and "--attach" not in step.arguments:
+        program = options.builds / step.build / "coflow"
+        times_s = measure_catch_up(program, environment, options.scratch / step.name, start_s - 1)
+        setup["catch_up_s"] = [round(time_s - start_s + SETUP_S["bench"], 1) for time_s in times_s]
     sleep_until(start_s + WARMUP_S / 2)
     initial_counters = read_counters()
     sleep_until(start_s + step.duration_s)
     usage = compute_rates(initial_counters, read_counters())
     usage["exit_status"] = process.wait()
     usage["machine"] = list(count_hosts_by_machine(options.cluster)).index(options.machine)
-    Path(f"{stem}.usage").write_text(json.dumps(usage))
+    Path(f"{stem}.usage").write_text(json.dumps(usage | setup))
     if "timelines=1" in step.arguments:
         phases = json.dumps(extract_phases(Path(f"{stem}.json")))
         Path(f"{stem}.phases.gz").write_bytes(gzip.compress(phases.encode()))

@@ -73,6 +73,11 @@ def summarize_step(name: str, options: argparse.Namespace) -> None:
         cpus = [usage[key] for usage in usages]
         print(f"  {key} CPUs: median {statistics.median(cpus):.2f}, max {max(cpus):.2f}", end=";")
     print(f" exit statuses: {dict(Counter(usage['exit_status'] for usage in usages))}")
+    if times_s := sorted(time_s for usage in usages for time_s in usage.get("catch_up_s", [])):
+        print(
+            f"  {len(times_s)} hosts had their witnesses before the load:"
+            f" half after {statistics.median(times_s)} s, and all of those after {times_s[-1]} s"
+        )
     print_time_breakdown(options.results, name)
 
 
