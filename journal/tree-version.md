@@ -113,6 +113,14 @@ A phase passes only a name, and `v1` can mean "with `search` at `v1`" (K1764) or
 
 The costs: for 15 s after a service gains or loses its tree's version, queries report an alias. A caller that always names its version loses the queries that run when a service gains it, and all of them for 15 s when a service loses it.
 
+A root that names a version asks for it of its own tier in any case (K1960). But a tree has one binding for a service, so exempting that tier also exempted the nested gathers of the same service (K2002).
+
+| Option | Why not |
+|---|---|
+| The first phase reports that nested gathers used the service without a version | A host answers in the same way for `kAnyVersion` there, so two such tiers with one name would always fail |
+| The later phase binds only the nested gathers to `""` | Its root's tier could have the version, which mixes within one tree |
+| **A root that uses a version leaves its own binding out of its requests, and reports whether a reply has it** | Chosen, and the only one built. It needs no frame |
+
 ## Partial choices
 
 The independent test then lost queries that 0.7.0 completes (K1961, K1963, K1964). In each, one branch had chosen what another could not follow: a narrower version, `""` for all services, or a version that only its own hosts have.

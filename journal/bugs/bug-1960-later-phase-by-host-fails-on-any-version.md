@@ -11,6 +11,6 @@ registration has changed (V5). 20 of 20 later phases fail, all but the first thr
 **Cause.** `ChooseVersion` binds the service of a gather by host at its start: as unversioned in the first phase, and as versioned in the second, although the same registrations of `kAnyVersion` answer both.
 `VersionHistory::AddReport` takes that for a contradiction, and marks the name as outdated.
 
-**Fix.** The client does not remember that the root's own service answered without a version, since a root that names a version asks for it in any case. So a later phase can use aggregators of `v1` after unversioned ones, as with 0.7.0.
+**Fix.** Two uses of the root's own tier never contradict each other, since a root that names a version asks for it in any case. So a later phase can use aggregators of `v1` after unversioned ones, as with 0.7.0.
 
 **Tests.** `VersionDeploymentTest.ALaterPhaseByHost*`. Script: `operations/later_phase_by_host_fails_on_any_version`.

@@ -16,6 +16,23 @@ constexpr Duration kTreeQueryTimeout = 500ms;
 
 std::string GetTreeServiceName(size_t service) { return fmt::format("tree{}", service); }
 
+// Precedes the entry of a call until its caller passes it on, and so marks the root's tier.
+constexpr char kTopTierMark = '^';
+
+std::string RemoveTopTierMarks(std::string text) {
+  std::erase(text, kTopTierMark);
+  return text;
+}
+
+std::string RemoveTopTier(const std::string& text, bool keeps_versions) {
+  std::string result;
+  for (const absl::string_view entry : absl::StrSplit(text, '|', absl::SkipEmpty())) {
+    if (entry.front() != kTopTierMark || (keeps_versions && entry.back() != '@'))
+      result += "|" + std::string(entry);
+  }
+  return result;
+}
+
 }  // namespace
 
 VersionTreeJob::VersionTreeJob(SimulatedCluster& cluster, Violations& violations)
@@ -68,10 +85,11 @@ void VersionTreeJob::Publish(Process& process) {
         const auto* call = std::get_if<ServiceCall>(&reply);
         if (call == nullptr) return;
         const bool is_leaf = call->payload->GetResidentBytes().back() == std::byte{0};
-        ContinueCall(
-            process.host, *call, is_leaf ? 0 : 1 + sampler_.DrawIndex(service_count_ / 10 + 2),
-            process.serves_any_version ? ""
-                                       : fmt::format("|{}@{}", process.service, call->version));
+        ContinueCall(process.host, *call,
+                     is_leaf ? 0 : 1 + sampler_.DrawIndex(service_count_ / 10 + 2),
+                     process.serves_any_version
+                         ? ""
+                         : fmt::format("|{}{}@{}", kTopTierMark, process.service, call->version));
       });
 }
 
@@ -117,7 +135,7 @@ void VersionTreeJob::ContinueCall(HostId host, const ServiceCall& call, uint64_t
   request.timeout = timeout;
   InheritPriority(call, request);
   StartGather(host, std::move(request), [=, this](const std::string& subtree, const std::string&) {
-    ContinueCall(host, call, gather_count - 1, text + subtree);
+    ContinueCall(host, call, gather_count - 1, text + RemoveTopTierMarks(subtree));
   });
 }
 
@@ -133,22 +151,23 @@ void VersionTreeJob::StartQuery(bool must_succeed) {
   StartGather(host, request, [=, this](const std::string& text, const std::string& version) {
     CheckQuery(text, version, must_succeed);
     if (!has_later_phase) return;
-    // A later phase that names a version asks for it of the root's own service in any case.
-    std::string first_text;
-    for (const absl::string_view entry : absl::StrSplit(text, '|')) {
-      if (version.empty() || entry != fmt::format("{}@", service))
-        first_text += "|" + std::string(entry);
-    }
+    // A later phase that names a version asks for it of the root's tier in any case.
+    const std::string first_text =
+        version.empty() ? text : RemoveTopTier(text, /*keeps_versions=*/true);
     GatherRequest later_request = request;
     later_request.version = version;
     const Duration delay(std::llround(sampler_.DrawLogUniform(1e6, 1e9)));
     const uint64_t stop_count = client_stop_counts_[host];
     cluster_.GetQueue().Schedule(cluster_.GetTime() + delay, [=, this] {
       if (client_stop_counts_[host] != stop_count) return;
-      StartGather(host, later_request,
-                  [=, this](const std::string& later_text, const std::string&) {
-                    CheckQuery(first_text + later_text, version, /*must_succeed=*/false);
-                  });
+      StartGather(
+          host, later_request, [=, this](const std::string& later_text, const std::string&) {
+            CheckQuery(later_text, version, /*must_succeed=*/false);
+            CheckQuery(first_text + (version.empty()
+                                         ? later_text
+                                         : RemoveTopTier(later_text, /*keeps_versions=*/false)),
+                       version, /*must_succeed=*/false);
+          });
     });
   });
 }
@@ -183,7 +202,8 @@ void VersionTreeJob::CheckQuery(const std::string& text, const std::string& repo
                     fmt::format("at {:.3f} ms, a tree of version {:?} has {:?}",
                                 cluster_.GetTime().time_since_epoch() / 1.0ms, version, entry));
   };
-  for (const absl::string_view entry : absl::StrSplit(text, '|', absl::SkipEmpty())) {
+  const std::string entries = RemoveTopTierMarks(text);
+  for (const absl::string_view entry : absl::StrSplit(entries, '|', absl::SkipEmpty())) {
     if (entry.front() == '!') {
       if (must_succeed) return add_violation("progress", std::string(entry));
       continue;

@@ -170,6 +170,9 @@ struct ShardResult {
 struct GatherVersions {
   std::string served_version;
   TreeVersion tree_version;
+  // The gather is a root that uses a version of its service, and a nested gather has called that
+  // service too.
+  bool is_service_nested = false;
   std::string alias;  // GatherSession sets it if the caller must see it; see VersionHistory.
 };
 

@@ -31,13 +31,6 @@ std::string RemoveAliasSuffix(const std::string& name) {
   return name;
 }
 
-// A root that names a version asks for that version of its own service, so it does not matter to a
-// later phase that the root's aggregators had none, or were of kAnyVersion.
-TreeVersion GetPhaseBindings(const VersionHistory::Phase& phase, TreeVersion tree) {
-  if (phase.is_service_unversioned) tree.EraseEntry(phase.service);
-  return tree;
-}
-
 template <typename Map>
 void EraseEarliestExpiry(Map& map) {
   map.erase(std::min_element(map.begin(), map.end(), [](const auto& left, const auto& right) {
@@ -51,50 +44,62 @@ bool MayBeVersionAlias(std::string_view name) {
   return name.size() > kAliasSuffixBytes && name[name.size() - kAliasSuffixBytes] == '~';
 }
 
-const VersionHistory::Binding* VersionHistory::Record::FindBinding(Time time,
-                                                                   TreeVersion::Entry entry) const {
-  const auto found = bindings.find(entry);
+const VersionHistory::Binding* VersionHistory::Record::FindBinding(Time time, Use use) const {
+  const auto found = bindings.find(use);
   return found != bindings.end() && found->second.expiry > time ? &found->second : nullptr;
 }
 
-bool VersionHistory::Record::CheckContradiction(Time time, const TreeVersion& tree) {
+bool VersionHistory::Record::CheckContradiction(Time time, const Uses& uses) {
   bool has_contradiction = false;
-  for (const TreeVersion::Entry entry : tree.GetEntries()) {
-    if (FindBinding(time, entry ^ 1) == nullptr) continue;
-    has_contradiction = true;
-    if (TreeVersion::GetEntryBinding(entry) == VersionBinding::kVersioned)
-      bindings.at(entry ^ 1).is_outdated = true;
+  for (const Use use : uses) {
+    for (const bool is_root_tier : {false, true}) {
+      const Use opposite{use.entry ^ 1, is_root_tier};
+      if ((is_root_tier && use.is_root_tier) || FindBinding(time, opposite) == nullptr) continue;
+      has_contradiction = true;
+      if (TreeVersion::GetEntryBinding(use.entry) == VersionBinding::kVersioned)
+        bindings.at(opposite).is_outdated = true;
+    }
   }
   return has_contradiction;
 }
 
-bool VersionHistory::Record::HasOutdatedBinding(Time now, const TreeVersion& tree) const {
-  return std::ranges::any_of(tree.GetEntries(), [&](TreeVersion::Entry entry) {
-    const Binding* binding = FindBinding(now, entry);
+bool VersionHistory::Record::HasOutdatedBinding(Time now, const Uses& uses) const {
+  return std::ranges::any_of(uses, [&](Use use) {
+    const Binding* binding = FindBinding(now, use);
     return binding != nullptr && binding->is_outdated;
   });
 }
 
-void VersionHistory::Record::AddBindings(Time now, const TreeVersion& tree) {
+void VersionHistory::Record::AddBindings(Time now, const Uses& uses) {
   expiry = now + kRetentionTime;
-  for (const TreeVersion::Entry entry : tree.GetEntries()) {
-    Binding& binding = bindings[entry];
+  for (const Use use : uses) {
+    Binding& binding = bindings[use];
     binding = {expiry, binding.is_outdated && binding.expiry > now};
     if (bindings.size() > kMaxRecordBindingCount) EraseEarliestExpiry(bindings);
   }
 }
 
-void VersionHistory::RenewRecord(Time now, Record& record, const TreeVersion& tree) {
-  record.AddBindings(now, tree);
-  if (std::ranges::count(tree.GetEntries(), TreeVersion::kPreferenceEntry) > 0 ||
-      record.HasOutdatedBinding(now, tree)) {
+// The node cannot tell whether nested gathers share the root's use without a version. So that use
+// contradicts the nested uses with a version in any case.
+VersionHistory::Uses VersionHistory::ListUses(const Phase& phase, const TreeVersion& tree) {
+  Uses uses;
+  for (const TreeVersion::Entry entry : tree.GetEntries()) {
+    const bool is_own = (entry | 1) == (static_cast<TreeVersion::Entry>(phase.service) | 1);
+    uses.push_back({entry, is_own && !phase.is_service_nested});
+  }
+  return uses;
+}
+
+void VersionHistory::RenewRecord(Time now, Record& record, const Uses& uses) {
+  record.AddBindings(now, uses);
+  if (std::ranges::count(uses, TreeVersion::kPreferenceEntry, &Use::entry) > 0 ||
+      record.HasOutdatedBinding(now, uses)) {
     rewrite_expiry_ = record.expiry;
   }
 }
 
-bool VersionHistory::CheckContradiction(Time now, Record& record, Time time,
-                                        const TreeVersion& tree) {
-  if (!record.CheckContradiction(time, tree)) return false;
+bool VersionHistory::CheckContradiction(Time now, Record& record, Time time, const Uses& uses) {
+  if (!record.CheckContradiction(time, uses)) return false;
   rewrite_expiry_ = now + kRetentionTime;
   return true;
 }
@@ -124,9 +129,10 @@ VersionHistory::Phase VersionHistory::StartPhase(Time now, uint32_t uid,
   request.tree_version = TreeVersion(record.version);
   // A tree has used a service without a version although it has some, and this one would not.
   const bool has_skipped_versions =
-      record.FindBinding(now, TreeVersion::kPreferenceEntry) != nullptr;
-  for (const auto& [entry, binding] : record.bindings) {
-    if (entry == TreeVersion::kPreferenceEntry || binding.expiry <= now ||
+      record.FindBinding(now, {TreeVersion::kPreferenceEntry}) != nullptr;
+  for (const auto& [use, binding] : record.bindings) {
+    const TreeVersion::Entry entry = use.entry;
+    if (use.is_root_tier || entry == TreeVersion::kPreferenceEntry || binding.expiry <= now ||
         TreeVersion::GetEntryBinding(entry) == VersionBinding::kVersioned) {
       continue;
     }
@@ -140,13 +146,14 @@ VersionHistory::Phase VersionHistory::StartPhase(Time now, uint32_t uid,
 void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions) {
   const std::string& version = versions.tree_version.GetVersion();
   if (!phase.is_root || version.empty()) return;
-  phase.is_service_unversioned = versions.served_version.empty();
-  const TreeVersion tree = GetPhaseBindings(phase, versions.tree_version);
+  // A root whose shards are of kAnyVersion binds nothing itself.
+  phase.is_service_nested |= versions.is_service_nested || versions.served_version == kAnyVersion;
+  const Uses uses = ListUses(phase, versions.tree_version);
   // After a contradiction, the name stays that of the replies that the caller has got.
   if (phase.reported_name != version) versions.alias = phase.reported_name;
   if (phase.error) return;
   const auto passed = records_.find(phase.passed_name);
-  if (passed != records_.end() && CheckContradiction(now, passed->second, phase.start_time, tree)) {
+  if (passed != records_.end() && CheckContradiction(now, passed->second, phase.start_time, uses)) {
     phase.error =
         MakeError(ErrorCode::kNotFound,
                   "a service of the tree has gained or lost version {:?} since an earlier "
@@ -158,9 +165,9 @@ void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions)
   std::string name = phase.passed_name.empty() ? version : phase.passed_name;
   for (uint32_t index = 0;; name = MakeVersionName(version, index++)) {
     Record& record = FindOrAddRecord(name, version);
-    if (CheckContradiction(now, record, now, tree) || record.HasOutdatedBinding(now, tree))
+    if (CheckContradiction(now, record, now, uses) || record.HasOutdatedBinding(now, uses))
       continue;
-    RenewRecord(now, record, tree);
+    RenewRecord(now, record, uses);
     break;
   }
   versions.alias = name == version ? "" : name;
@@ -170,7 +177,7 @@ void VersionHistory::AddReport(Time now, Phase& phase, GatherVersions& versions)
 void VersionHistory::EndPhase(Time now, const Phase& phase, const TreeVersion& tree) {
   if (phase.error) return;
   const auto found = records_.find(phase.reported_name);
-  if (found != records_.end()) RenewRecord(now, found->second, GetPhaseBindings(phase, tree));
+  if (found != records_.end()) RenewRecord(now, found->second, ListUses(phase, tree));
 }
 
 }  // namespace coflow

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 
@@ -29,10 +30,10 @@ class VersionHistory {
     bool is_root = false;  // A nested gather shares the bindings of its parent instead.
     Time start_time;
     ServiceKey service = 0;
-    bool is_service_unversioned = false;  // The gather has asked for "" of `service`.
-    std::string passed_name;              // Empty unless the caller has passed a version.
-    std::string reported_name;            // Empty unless the tree has a version.
-    std::optional<Error> error;           // The tree contradicts `passed_name`.
+    bool is_service_nested = false;  // See GatherVersions.
+    std::string passed_name;         // Empty unless the caller has passed a version.
+    std::string reported_name;       // Empty unless the tree has a version.
+    std::optional<Error> error;      // The tree contradicts `passed_name`.
   };
 
   // Replaces an alias in `request`, and adds the bindings that the tree would not make by itself.
@@ -46,25 +47,37 @@ class VersionHistory {
   void EndPhase(Time now, const Phase& phase, const TreeVersion& tree);
 
  private:
+  // A binding of a tree. A root that names a version asks for it of its own service in any case, so
+  // two uses of that tier never contradict each other.
+  struct Use {
+    TreeVersion::Entry entry = 0;
+    bool is_root_tier = false;
+
+    bool operator<(const Use& other) const {
+      return std::pair(entry, is_root_tier) < std::pair(other.entry, other.is_root_tier);
+    }
+  };
+  using Uses = absl::InlinedVector<Use, TreeVersion::kMaxServiceCount>;
   struct Binding {
     Time expiry;
     // The service has got the version. Later phases still use it without, under another name.
     bool is_outdated = false;
   };
   struct Record {
-    [[nodiscard]] const Binding* FindBinding(Time time, TreeVersion::Entry entry) const;
-    // Whether `tree` binds a service in the other way at `time`. Marks the outdated bindings.
-    bool CheckContradiction(Time time, const TreeVersion& tree);
-    [[nodiscard]] bool HasOutdatedBinding(Time now, const TreeVersion& tree) const;
-    void AddBindings(Time now, const TreeVersion& tree);
+    [[nodiscard]] const Binding* FindBinding(Time time, Use use) const;
+    // Whether `uses` bind a service in the other way at `time`. Marks the outdated bindings.
+    bool CheckContradiction(Time time, const Uses& uses);
+    [[nodiscard]] bool HasOutdatedBinding(Time now, const Uses& uses) const;
+    void AddBindings(Time now, const Uses& uses);
 
     std::string version;
     Time expiry;  // The latest of `bindings`.
-    absl::btree_map<TreeVersion::Entry, Binding> bindings;
+    absl::btree_map<Use, Binding> bindings;
   };
 
-  void RenewRecord(Time now, Record& record, const TreeVersion& tree);
-  bool CheckContradiction(Time now, Record& record, Time time, const TreeVersion& tree);
+  static Uses ListUses(const Phase& phase, const TreeVersion& tree);
+  void RenewRecord(Time now, Record& record, const Uses& uses);
+  bool CheckContradiction(Time now, Record& record, Time time, const Uses& uses);
   Record& FindOrAddRecord(const std::string& name, const std::string& version);
 
   std::map<std::string, Record> records_;  // By the reported name.

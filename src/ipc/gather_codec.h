@@ -207,6 +207,7 @@ void SerializeBody(Codec& codec, GatherProgress& progress) {
   if (!HasTrailingFields(codec, progress.versions.has_value())) return;
   GatherVersions& versions = progress.versions ? *progress.versions : progress.versions.emplace();
   codec(versions.served_version, versions.tree_version);
+  if (HasTrailingFields(codec, versions.is_service_nested)) codec(versions.is_service_nested);
 }
 
 template <typename Codec>

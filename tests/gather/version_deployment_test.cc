@@ -59,6 +59,43 @@ TEST_F(VersionDeploymentTest, ALaterPhaseByHostReachesAggregatorsOfAnyVersion) {
   for (int round = 0; round < 3; ++round) ExpectTwoPhases(request, {"v1", "v1"});
 }
 
+// K2002.
+TEST_F(VersionDeploymentTest, ALaterPhaseKeepsTheNestedUseOfTheRootsService) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartLeaf(kLeafHost, {.shard_ids = {10, 11}}, "aggregate");
+  StartAggregators();
+  list_steps = [](uint64_t partition) {
+    return std::vector<Step>{{MakeServiceRequest(kTestService, {partition})},
+                             {MakeServiceRequest("aggregate", {10 + partition})}};
+  };
+  GatherRequest request = AddressByHost(MakeServiceRequest("aggregate", {0, 1}));
+  request.shards = {{1}, {2}};
+  const QueryResult first = RunQuery(request);
+  ASSERT_THAT(first.versions, ElementsAre("v1", "", "v1", ""));
+  StartLeaf(kOtherLeafHost, {.shard_ids = {10, 11}, .version = "v1"}, "aggregate");
+  request.version = first.reported_version;
+  EXPECT_THAT(RunQuery(request).versions, ElementsAre(kError, kError));
+  cluster->RunFor(16s);
+  EXPECT_EQ(RunQuery(request).versions, Versions(4, "v1"));
+}
+
+TEST_F(VersionDeploymentTest, ALaterPhaseReachesTwoTiersOfAnyVersionWithOneName) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartLeaf(kLeafHost, {.shard_ids = {10, 11}, .version = kAnyVersion}, "aggregate");
+  StartAggregators();
+  GatherRequest request = AddressByHost(MakeServiceRequest("aggregate", {0, 1}));
+  request.shards = {{1}, {2}};
+  for (const bool is_by_host : {false, true}) {
+    list_steps = [is_by_host](uint64_t partition) {
+      const GatherRequest nested = MakeServiceRequest("aggregate", {10 + partition});
+      return std::vector<Step>{{MakeServiceRequest(kTestService, {partition})},
+                               {is_by_host ? AddressByHost(nested) : nested}};
+    };
+    for (int round = 0; round < 3; ++round)
+      ExpectTwoPhases(request, {"v1", kAnyVersion, "v1", kAnyVersion});
+  }
+}
+
 // K1967.
 TEST_F(VersionDeploymentTest, AggregatorsWithAndWithoutAVersionReportNoAlias) {
   StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});

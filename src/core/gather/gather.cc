@@ -80,7 +80,7 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       history_(std::move(history)),
       version_(std::move(version)),
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
-              table_, query.uid, version_.GetTree()),
+              table_, query.uid, version_),
       ack_delay_(ChooseAckDelay(history_->GetHandlerTime(), request_.timeout)),
       batch_(resources.batcher.AddGather(
           *this, table_, MakeBatchTerms(resources.ports, request_, query.uid, *history_))),

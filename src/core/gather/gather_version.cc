@@ -18,6 +18,13 @@ GatherVersion::GatherVersion(const GatherRequest& request, ServiceKey key,
     reported_tree_ = GetTree();
 }
 
+TreeVersion GatherVersion::GetRequestTree() const {
+  TreeVersion tree = GetTree();
+  if (!is_nested_ && !is_service_nested_ && tree.GetBinding(key_) == VersionBinding::kVersioned)
+    tree.EraseEntry(key_);
+  return tree;
+}
+
 bool GatherVersion::WouldChangeTree(const TreeVersion& nested_uses) const {
   TreeVersion merged = GetTree();
   return merged.TryMerge(nested_uses) && merged != GetTree();
@@ -67,6 +74,12 @@ Result<bool> GatherVersion::MergeReply(const GatherRequest& request, HostId host
 Result<GatherVersion::Verdict> GatherVersion::AddReply(const GatherRequest& request, HostId host,
                                                        const ReplyFrame& frame,
                                                        bool reports_nested_gathers) {
+  if (!is_nested_ && !is_service_nested_ && frame.tree_version &&
+      GetTree().GetBinding(key_) == VersionBinding::kVersioned &&
+      frame.tree_version->GetBinding(key_) != frame.tree_version->GetDefaultBinding()) {
+    is_service_nested_ = true;
+    reported_tree_.reset();
+  }
   const bool adds_uses = !is_bound_ || skips_versions_ ||
                          frame.registration == RegistrationKind::kUnversionedBesideVersions ||
                          frame.tree_version || !reports_nested_gathers;
@@ -134,7 +147,7 @@ void GatherVersion::FillReport(const GatherRequest& request, GatherProgress& pro
   const TreeVersion& tree = is_exempt && !GetTree().GetVersion().empty() ? no_version : GetTree();
   if (reported_tree_ == tree) return;
   reported_tree_ = tree;
-  progress.versions = {request.served_version.value_or(""), tree};
+  progress.versions = {request.served_version.value_or(""), tree, is_service_nested_};
 }
 
 }  // namespace coflow

@@ -23,6 +23,9 @@ class GatherVersion {
 
   // Without the uses of tentative replies.
   [[nodiscard]] const TreeVersion& GetTree() const { return tree_->uses; }
+  // What the requests carry. A root leaves out the version of its own service until a reply has
+  // that service, so that the replies show whether nested gathers call it.
+  [[nodiscard]] TreeVersion GetRequestTree() const;
   [[nodiscard]] const std::shared_ptr<SharedTree>& GetSharedTree() const { return tree_; }
   // Whether the nested gathers of a reply would add a binding or a version.
   [[nodiscard]] bool WouldChangeTree(const TreeVersion& nested_uses) const;
@@ -72,6 +75,7 @@ class GatherVersion {
   bool has_unversioned_reply_ = false;
   bool has_versioned_reply_ = false;  // Or one of kAnyVersion.
   bool has_nested_uses_ = false;
+  bool is_service_nested_ = false;  // See GatherVersions.
   std::optional<TreeVersion> reported_tree_;
 };
 

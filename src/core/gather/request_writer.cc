@@ -14,7 +14,7 @@ constexpr uint32_t kImmediateAckDelayUs = 1;
 RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,
                              const Demand& demand, const GatherId& id, const GatherRequest& request,
                              const ShardTable& table, uint32_t caller_uid,
-                             const TreeVersion& tree_version)
+                             const GatherVersion& version)
     : services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       peers_(ports.GetPeers()),
@@ -24,7 +24,7 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
       demand_(demand),
       id_(id),
       request_(request),
-      tree_version_(tree_version),
+      version_(version),
       body_{.service = AsBytes(request.service),
             .service_owner_uid = request.service_owner_uid.value_or(caller_uid),
             .caller_uid = caller_uid,
@@ -105,15 +105,16 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
 // The replies are checked in any case. So the bindings of single services, which nested gathers
 // nearly always repeat by themselves, are left out until one has not.
 bool RequestWriter::NeedsTreeVersion() const {
-  const std::string& version = tree_version_.GetVersion();
-  return has_version_conflict_ || tree_version_.PrefersUnversioned() ||
-         tree_version_.GetDefaultBinding() != VersionBinding::kNone ||
+  const TreeVersion& tree = version_.GetTree();
+  const std::string& version = tree.GetVersion();
+  return has_version_conflict_ || tree.PrefersUnversioned() ||
+         tree.GetDefaultBinding() != VersionBinding::kNone ||
          (!version.empty() && (body_.addressing != Addressing::kById || version != body_.version));
 }
 
 void RequestWriter::UpdateMaxTargetCount() {
   max_target_count_ = RequestRouter::GetMaxTargetCount(
-      body_, NeedsTreeVersion() ? tree_version_.GetMaxEncodedSize() : 0, max_shard_id_);
+      body_, NeedsTreeVersion() ? version_.GetTree().GetMaxEncodedSize() : 0, max_shard_id_);
 }
 
 RequestBody& RequestWriter::AddBody(RequestFrame& frame) const {
@@ -123,7 +124,7 @@ RequestBody& RequestWriter::AddBody(RequestFrame& frame) const {
     for (CallTarget& target : frame.targets)
       target.shard_id = request_.shard_ids[target.shard_index];
   }
-  if (NeedsTreeVersion()) body.tree_version = tree_version_;
+  if (NeedsTreeVersion()) body.tree_version = version_.GetRequestTree();
   for (size_t index = 0; table_.HasReplicas() && index < frame.targets.size(); ++index) {
     const Shard& shard = table_.GetShards()[frame.targets[index].shard_index];
     body.declinable_targets |= uint64_t{table_.IsDeclinable(shard)} << index;

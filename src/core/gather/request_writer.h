@@ -1,6 +1,7 @@
 // Builds the frames that the lead of one gather sends to its shards, and chooses their relays.
 #pragma once
 
+#include "core/gather/gather_version.h"
 #include "core/gather/request_router.h"
 #include "core/gather/shard_table.h"
 
@@ -16,10 +17,10 @@ struct ReplyGrant {
 
 class RequestWriter {
  public:
-  // `demand` and `tree_version` supply the gather's current status and version.
+  // `demand` and `version` supply the gather's current status and version.
   RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,
                 const Demand& demand, const GatherId& id, const GatherRequest& request,
-                const ShardTable& table, uint32_t caller_uid, const TreeVersion& tree_version);
+                const ShardTable& table, uint32_t caller_uid, const GatherVersion& version);
   RequestWriter(const RequestWriter&) = delete;
   RequestWriter& operator=(const RequestWriter&) = delete;
   ~RequestWriter() { router_.StopUploads(id_.GetKey()); }
@@ -84,7 +85,7 @@ class RequestWriter {
   const Demand& demand_;
   const GatherId id_;
   const GatherRequest& request_;
-  const TreeVersion& tree_version_;
+  const GatherVersion& version_;
   RequestBody body_;  // Without a payload.
   size_t max_target_count_ = kMaxTargetCount;
   uint64_t max_shard_id_ = 0;
