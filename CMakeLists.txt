@@ -3,6 +3,7 @@ project(coflow VERSION 0.7.0 LANGUAGES C CXX)
 
 include(cmake/Settings.cmake)
 include(cmake/Targets.cmake)
+include(cmake/Profile.cmake)
 
 if(COFLOW_BUILD_TESTS)
   enable_testing()
@@ -23,4 +24,8 @@ foreach(list_file IN LISTS component_lists test_lists)
   set_property(TARGET ${targets} PROPERTY UNITY_BUILD_CODE_BEFORE_INCLUDE
     "// NOLINTNEXTLINE(bugprone-suspicious-include)")
 endforeach()
+foreach(component base client core ipc net runtime sched shared store wire)
+  coflow_apply_profile(coflow_${component})
+endforeach()
+coflow_apply_profile(coflowd)
 add_subdirectory(packaging)

@@ -12,6 +12,9 @@ FUZZ_SECONDS ?= 20
 # ON compiles and lints several sources as one unit, which nearly halves a clean run and lengthens
 # an incremental one. Set OFF when you edit sources. See journal/first-build.md.
 UNITY ?= ON
+# ON makes `make build` compile twice, with a training run in between, after each change of the
+# sources. The programs then take a tenth less CPU time. See journal/profile-guided-build.md.
+PROFILE ?= ON
 # Each host is a daemon process: 8 for each core, up to 64.
 DEMO_HOSTS ?= $(shell cores=$$(nproc); echo $$((cores > 8 ? 64 : cores * 8)))
 
@@ -45,7 +48,8 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 
 build:
 	@$(INSTALL_PACKAGES) build
-	$(call configure,build,-DCOFLOW_BUILD_TESTS=OFF)
+	$(call configure,build,-DCOFLOW_BUILD_TESTS=OFF -DCOFLOW_PROFILE=OFF)
+	$(if $(filter ON,$(PROFILE)),packaging/profile/train.sh build $(JOBS))
 	cmake --build build -j $(JOBS) --target coflow coflowd coflow_shared
 
 demo: build
@@ -121,7 +125,9 @@ build-dask/bin/python:
 	micromamba create -y -q -p $(CURDIR)/build-dask -c conda-forge python=3.11 dask-core=2026.8 \
 	  distributed=2026.8 pandas pyarrow pytest pytest-xdist dask-geopandas pyproj
 
-# clang-tidy needs the compilation database and the generated protobuf headers.
+# clang-tidy needs the compilation database and the generated protobuf headers. It does not know
+# GCC's options for profiles.
+lint: ALL_OPTIONS += -DCOFLOW_PROFILE=OFF
 lint: build-tests
 	@$(INSTALL_PACKAGES) lint
 	@clang-format --dry-run --Werror $(CPP_FILES)

@@ -60,7 +60,7 @@ To find the lines, the library was compiled with `-fsanitize=thread` and linked 
 | `-Os` | +21%, +22% | No |
 | [Cold error paths, and prefetches of a batch's next call and key](../lab/experiments/prefetch-within-batches.patch) | +3%, -3%; in batches +1%, -1% | No |
 | Profile-guided optimization, trained on the probe itself | -9%, -9% | No |
-| [The same, trained on `coflow bench`](../lab/experiments/build-profiled.sh) | -2%, -7%; in batches -3%, -5%, and on their lead -18%, -11% | No: it doubles the build, which then needs sockets and is not reproducible |
+| The same, trained on `coflow bench` | -2%, -7%; in batches -3%, -5%, and on their lead -18%, -11% | No: it doubles the build, which then needs sockets and is not reproducible. [It was adopted later](profile-guided-build.md) |
 
 Debian's static Abseil is not position-independent, so the variant with static dependencies, `-fno-plt` and TLS descriptors did not link, and was not measured.
 

@@ -1,5 +1,8 @@
-# Install rules.
+# Install rules, and the training run of profile-guided optimization.
 include(CMakePackageConfigHelpers)
+
+add_executable(profile_trainer profile/profile_trainer.cc)
+target_link_libraries(profile_trainer PRIVATE coflow::coflow Threads::Threads)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/coflow)
 install(TARGETS coflow coflowd coflow-bench-host)

@@ -33,6 +33,8 @@ trap remove_installation EXIT
 cd "$work_directory"
 
 echo "--- Debian packages"
+# A build continues without a profile if its training fails.
+grep -x COFLOW_PROFILE:STRING=USE "$source_directory"/build-deb/coflow/obj-*/CMakeCache.txt
 # The project has no licence file yet.
 lintian --allow-root --fail-on error,warning --suppress-tags no-copyright-file \
   "$source_directory"/dist/*.deb
