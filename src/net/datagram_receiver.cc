@@ -32,22 +32,22 @@ bool ClaimsJoinRequest(Bytes datagram) {
 }  // namespace
 
 DatagramReceiver::DatagramReceiver(const UdpSocket& socket, int descriptor, bool merges_replies)
-    : socket_(socket),
-      descriptor_(descriptor),
-      merges_replies_(merges_replies),
-      buffers_(std::make_unique_for_overwrite<std::byte[]>(kMessageCount * kBufferBytes)) {
+    : socket_(socket), descriptor_(descriptor), merges_replies_(merges_replies) {}
+
+DatagramReceiver::MessageBatch::MessageBatch()
+    : buffers(std::make_unique_for_overwrite<std::byte[]>(kMessageCount * kBufferBytes)) {
   for (size_t index = 0; index < kMessageCount; ++index) ResetMessage(index);
 }
 
-void DatagramReceiver::ResetMessage(size_t index) {
-  MessageStorage& storage = storage_[index];
-  storage.vector = {buffers_.get() + index * kBufferBytes, kMaxMessageBytes};
-  headers_[index].msg_hdr = {.msg_name = storage.address.GetSockaddr(),
-                             .msg_namelen = SocketAddress::kMaxSize,
-                             .msg_iov = &storage.vector,
-                             .msg_iovlen = 1,
-                             .msg_control = storage.control,
-                             .msg_controllen = sizeof storage.control};
+void DatagramReceiver::MessageBatch::ResetMessage(size_t index) {
+  MessageStorage& message = storage[index];
+  message.vector = {buffers.get() + index * kBufferBytes, kMaxMessageBytes};
+  headers[index].msg_hdr = {.msg_name = message.address.GetSockaddr(),
+                            .msg_namelen = SocketAddress::kMaxSize,
+                            .msg_iov = &message.vector,
+                            .msg_iovlen = 1,
+                            .msg_control = message.control,
+                            .msg_controllen = sizeof message.control};
 }
 
 void DatagramReceiver::SetConfig(std::shared_ptr<const ReceiverConfig> config) {
@@ -66,29 +66,74 @@ void DatagramReceiver::ApplyPendingConfig() {
   pending_config_.reset();
 }
 
-bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler) {
+void DatagramReceiver::ParseControl(mmsghdr& message, Time now, Duration wall_clock_offset,
+                                    MessageStorage& storage) {
+  storage.arrival = now;
+  storage.segment_bytes = message.msg_len;
+  storage.dscp = 0;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr); control != nullptr;
+       control = CMSG_NXTHDR(&message.msg_hdr, control)) {
+    if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
+      storage.dscp = ReadControl<uint8_t>(control) >> 2;
+    } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_TCLASS) {
+      storage.dscp = ReadControl<int>(control) >> 2;
+    } else if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      storage.segment_bytes = std::max(1, ReadControl<int>(control));
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      // The timestamp is on the wall clock. A step of that clock distorts only the datagrams that
+      // are in the socket at the time, and the shaped port clamps their arrival times.
+      const auto timestamp = ReadControl<timespec>(control);
+      storage.arrival = std::min(now, Time(std::chrono::seconds(timestamp.tv_sec) +
+                                           Duration(timestamp.tv_nsec) - wall_clock_offset));
+    }
+  }
+}
+
+std::pair<size_t, bool> DatagramReceiver::ReadMessages(int descriptor, size_t max_count,
+                                                       MessageBatch& batch) {
   call_count_.Add(1);
   // Large messages are decrypted before the next ones push them out of the CPU's cache.
   if (load_.HasLargeMessages()) max_count = std::min(max_count, kLargeMessageCount);
-  const int count = socket_.GetCalls().ReceiveMessages(descriptor_, headers_.data(), max_count);
-  if (count <= 0) return true;
+  const int count = socket_.GetCalls().ReceiveMessages(descriptor, batch.headers.data(), max_count);
+  if (count <= 0) return {0, true};
 
   if (has_pending_config_) ApplyPendingConfig();
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
   const Time now = Clock::now();
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + kKeyEvictionInterval;
     opener_.EvictIdleKeys();
   }
-  wall_clock_offset_.reset();
   size_t byte_count = 0;
   for (int index = 0; index < count; ++index) {
-    byte_count += headers_[index].msg_len;
-    OpenMessage(index, now, handler);
-    ResetMessage(index);
+    byte_count += batch.headers[index].msg_len;
+    ParseControl(batch.headers[index], now, wall_time - now.time_since_epoch(),
+                 batch.storage[index]);
   }
   byte_count_.Add(byte_count);
   load_.Record(now, count, byte_count);
-  return static_cast<size_t>(count) < max_count;
+  return {count, static_cast<size_t>(count) < max_count};
+}
+
+bool DatagramReceiver::ReadQuerySocket(size_t max_count) {
+  if (HasDeferredMessages()) return false;
+  if (!deferred_batch_) deferred_batch_ = std::make_unique<MessageBatch>();
+  const auto [count, is_drained] =
+      ReadMessages(socket_.GetQueryDescriptor(), max_count, *deferred_batch_);
+  deferred_index_ = 0;
+  deferred_count_ = count;
+  return is_drained;
+}
+
+// Payload must not overtake the control frame that announces it. The deferred messages also come
+// last because the core takes the last arrival for the time up to which it has read everything.
+bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler) {
+  const auto [count, is_drained] = ReadMessages(descriptor_, max_count, batch_);
+  for (size_t index = 0; index < count; ++index) OpenMessage(batch_, index, handler);
+  const Time read_time = is_drained ? kNever : batch_.storage[count - 1].arrival;
+  while (HasDeferredMessages() && deferred_batch_->storage[deferred_index_].arrival <= read_time)
+    OpenMessage(*deferred_batch_, deferred_index_++, handler);
+  return is_drained;
 }
 
 // Only its destination, which is not sent, tells a JoinResponse from the seed's other datagrams.
@@ -107,38 +152,18 @@ std::optional<OpenedEnvelope> DatagramReceiver::OpenDatagram(MutableBytes datagr
   return envelope;
 }
 
-void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler) {
-  msghdr& header = headers_[index].msg_hdr;
-  MutableBytes bytes(buffers_.get() + index * kBufferBytes, headers_[index].msg_len);
-  ReceivedDatagram datagram{.source = storage_[index].address, .arrival = now};
-  size_t segment_bytes = bytes.size();
-  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
-       control = CMSG_NXTHDR(&header, control)) {
-    if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
-      datagram.dscp = ReadControl<uint8_t>(control) >> 2;
-    } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_TCLASS) {
-      datagram.dscp = ReadControl<int>(control) >> 2;
-    } else if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
-      segment_bytes = std::max(1, ReadControl<int>(control));
-    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
-      // The timestamp is on the wall clock. A step of that clock distorts only the datagrams that
-      // are in the socket at the time, and the shaped port clamps their arrival times.
-      if (!wall_clock_offset_) {
-        wall_clock_offset_ =
-            std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
-      }
-      const auto timestamp = ReadControl<timespec>(control);
-      datagram.arrival = std::min(now, Time(std::chrono::seconds(timestamp.tv_sec) +
-                                            Duration(timestamp.tv_nsec) - *wall_clock_offset_));
-    }
-  }
+void DatagramReceiver::OpenMessage(MessageBatch& batch, size_t index, Link::Handler handler) {
+  const MessageStorage& storage = batch.storage[index];
+  MutableBytes bytes(batch.buffers.get() + index * kBufferBytes, batch.headers[index].msg_len);
+  ReceivedDatagram datagram{
+      .dscp = storage.dscp, .source = storage.address, .arrival = storage.arrival};
   do {
-    const MutableBytes segment = bytes.first(std::min(segment_bytes, bytes.size()));
+    const MutableBytes segment = bytes.first(std::min<size_t>(storage.segment_bytes, bytes.size()));
     bytes = bytes.subspan(segment.size());
     datagram_count_.Add(1);
     std::optional<OpenedEnvelope> envelope = OpenDatagram(segment, datagram.is_join_response);
     if (!envelope) {
-      RecordUnauthenticated(segment, datagram.source, now);
+      RecordUnauthenticated(segment, datagram.source, Clock::now());
       if (!ClaimsJoinRequest(segment)) continue;
       envelope.emplace();
     }
@@ -149,6 +174,7 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     merges_replies_ && !datagram.is_join_response ? merger_.AddDatagram(datagram, handler)
                                                   : handler(datagram);
   } while (!bytes.empty());
+  batch.ResetMessage(index);
 }
 
 void DatagramReceiver::RecordUnauthenticated(Bytes datagram, const SocketAddress& source,

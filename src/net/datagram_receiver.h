@@ -30,16 +30,20 @@ class DatagramReceiver {
 
   void SetConfig(std::shared_ptr<const ReceiverConfig> config);
   // Makes one system call, for 1 to kMessageCount messages. Returns true if it emptied the socket.
+  // It then passes on the deferred messages that arrived before all that remain in the socket.
   bool ReceiveBatch(size_t max_count, Link::Handler handler);
+  // The same for the query socket, but it defers the messages, and does nothing while some are.
+  bool ReadQuerySocket(size_t max_count);
+  [[nodiscard]] bool HasDeferredMessages() const { return deferred_index_ < deferred_count_; }
   // It holds the replies that still lack datagrams, until the caller flushes it.
   ReplyMerger& GetMerger() { return merger_; }
   [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
   void AddCounters(LinkCounters& counters) const;
   void ListHotState(CacheLineList& list) const {
-    list.AddMembers(descriptor_, headers_[1]);
-    list.AddObjects(storage_[0], wall_clock_offset_);
+    list.AddMembers(descriptor_, batch_.headers[1]);
+    list.AddObjects(batch_.storage[0]);
     list.AddMembers(has_pending_config_, merger_);
-    list.AddRange(buffers_.get(), 512);  // A request.
+    list.AddRange(batch_.buffers.get(), 512);  // A request.
   }
 
  private:
@@ -47,13 +51,28 @@ class DatagramReceiver {
     SocketAddress address;
     iovec vector;
     alignas(cmsghdr) std::byte control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
+    // These are from `control`.
+    Time arrival;
+    uint32_t segment_bytes;
+    uint8_t dscp;
+  };
+  struct MessageBatch {
+    MessageBatch();
+    void ResetMessage(size_t index);
+
+    std::unique_ptr<std::byte[]> buffers;
+    std::array<mmsghdr, kMessageCount> headers{};
+    std::array<MessageStorage, kMessageCount> storage{};
   };
 
-  void ResetMessage(size_t index);
+  static void ParseControl(mmsghdr& message, Time now, Duration wall_clock_offset,
+                           MessageStorage& storage);
+  // Returns the count of messages that it has read, and whether that has emptied the socket.
+  std::pair<size_t, bool> ReadMessages(int descriptor, size_t max_count, MessageBatch& batch);
   void ApplyPendingConfig();
   void RecordUnauthenticated(Bytes datagram, const SocketAddress& source, Time now);
   std::optional<OpenedEnvelope> OpenDatagram(MutableBytes datagram, bool& is_join_response);
-  void OpenMessage(size_t index, Time now, Link::Handler handler);
+  void OpenMessage(MessageBatch& batch, size_t index, Link::Handler handler);
 
   const UdpSocket& socket_;
   const int descriptor_;
@@ -61,11 +80,11 @@ class DatagramReceiver {
   bool accepts_join_responses_ = false;
   EnvelopeOpener opener_{kUnknownHost};
   LoadMeter load_{std::chrono::microseconds(1)};
-  std::unique_ptr<std::byte[]> buffers_;
-  std::array<mmsghdr, kMessageCount> headers_{};
-  std::array<MessageStorage, kMessageCount> storage_{};
   Time next_eviction_time_;
-  std::optional<Duration> wall_clock_offset_;  // Of the current batch.
+  size_t deferred_index_ = 0;
+  size_t deferred_count_ = 0;
+  MessageBatch batch_;
+  std::unique_ptr<MessageBatch> deferred_batch_;  // Null until the query socket is first read.
 
   std::mutex mutex_;
   std::shared_ptr<const ReceiverConfig> pending_config_;

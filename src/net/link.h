@@ -3,11 +3,13 @@
 //   link = OpenLink(options);  link->Attach(epoll_descriptor, kLinkToken);
 //   loop:
 //     wait for events until min(node_timeout, link_timeout)
-//     link->Receive(now, end_time, an event had kLinkToken, [&](const ReceivedDatagram& datagram) {
+//     link->Receive(now, end_time, events, [&](const ReceivedDatagram& datagram) {
 //       node.HandleDatagram(now, {peer, boot_id, sequence}, datagram.plaintext); });
 //     node_timeout = node.Poll(now);
 //     link_timeout = link->Flush(Clock::now());
 #pragma once
+
+#include <sys/epoll.h>
 
 #include <functional>
 #include <memory>
@@ -128,12 +130,14 @@ class Link {
  public:
   using Handler = absl::FunctionRef<void(const ReceivedDatagram&)>;
 
+  static constexpr uint64_t kTokenCount = 3;
+
   // Sends what was flushed to I/O threads, and stops them.
   virtual ~Link() = default;
 
-  // Adds the link's descriptors to an epoll set, level-triggered, with data.u64 = `token`.
-  // Call once, before Receive.
-  virtual Result<> Attach(int epoll_descriptor, uint64_t token) = 0;
+  // Adds the link's descriptors to an epoll set, level-triggered, with kTokenCount consecutive
+  // values of data.u64. Call once, before Receive.
+  virtual Result<> Attach(int epoll_descriptor, uint64_t first_token) = 0;
 
   // See base/working_set.h.
   virtual void ListHotState(CacheLineList& /*list*/) const {}
@@ -141,9 +145,10 @@ class Link {
   virtual void PrefetchPeer(HostId /*peer*/) const {}
 
   // Passes a bounded number of authenticated datagrams to `handler`, which may call the three
-  // datagram methods. Call in every iteration; it costs no system call unless `is_readable`. It
-  // stops soon after `end_time`, but always makes progress.
-  virtual void Receive(Time now, Time end_time, bool is_readable, Handler handler) = 0;
+  // datagram methods. Call in every iteration; it costs no system call unless one of `events` is
+  // the link's. It stops soon after `end_time`, but always makes progress.
+  virtual void Receive(Time now, Time end_time, std::span<const epoll_event> events,
+                       Handler handler) = 0;
 
   // As in Environment.
   virtual MutableBytes ReserveDatagram() = 0;
@@ -160,7 +165,8 @@ class Link {
   virtual Time Flush(Time now) = 0;
 
   virtual LinkLoad MeasureLoad(Time /*now*/) { return LinkLoad::kLight; }
-  // Those that Attach has added. Unless the load is always light, they may move to another set.
+  // Those that Attach has added, in the order of their tokens. Unless the load is always light,
+  // they may move to another set.
   [[nodiscard]] virtual std::vector<int> ListDescriptors() const { return {}; }
   // Call after each iteration, with the time that it took. Returns by how much the I/O threads have
   // been busier than the event loop, so that the sum is the time of the slower of the two.

@@ -35,7 +35,8 @@ void ShapedLink::ApplyImpairments(const Impairments& impairments) {
 
 // The ingress port runs on the kernel's arrival times, so its queues and drops do not depend on
 // when this process runs. While it is backlogged its timer wakes the loop, and arrivals need not.
-void ShapedLink::Receive(Time now, Time end_time, bool is_readable, Handler handler) {
+void ShapedLink::Receive(Time now, Time end_time, std::span<const epoll_event> events,
+                         Handler handler) {
   const auto release = [&](ReceivedDatagram datagram, Bytes plaintext) {
     datagram.plaintext = plaintext;
     link_->Dispatch(datagram, handler);
@@ -48,8 +49,8 @@ void ShapedLink::Receive(Time now, Time end_time, bool is_readable, Handler hand
                       datagram.plaintext, release);
     }
   };
-  if (!is_readable && now < ingress_.GetTimeout()) return;
-  const bool is_drained = link_->ReceiveInline(end_time, submit);
+  if (!link_->HasOwnEvent(events) && now < ingress_.GetTimeout()) return;
+  const bool is_drained = link_->ReceiveInline(end_time, /*reads_query_socket=*/false, submit);
   if (is_drained) ingress_.Advance(now, release);
   link_->SetSocketWatched(!is_drained || ingress_.GetTimeout() == kNever);
 }

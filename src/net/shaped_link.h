@@ -17,7 +17,8 @@ class ShapedLink final : public Link {
   Result<> Attach(int epoll_descriptor, uint64_t token) override {
     return link_->Attach(epoll_descriptor, token);
   }
-  void Receive(Time now, Time end_time, bool is_readable, Handler handler) override;
+  void Receive(Time now, Time end_time, std::span<const epoll_event> events,
+               Handler handler) override;
   MutableBytes ReserveDatagram() override { return reserved_; }
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void SendSealedDatagram(const SocketAddress& address, Bytes datagram) override {

@@ -19,6 +19,8 @@ constexpr size_t kMaxReceiveDatagramCount = 256;
 constexpr int kMaxReceiveCallCount = 16;
 // The handling of one system call's datagrams cannot be interrupted.
 constexpr Duration kMaxBatchTime = std::chrono::microseconds(300);
+// The index of the query socket in ListDescriptors.
+constexpr uint64_t kQueryTokenOffset = 1;
 
 }  // namespace
 
@@ -41,18 +43,25 @@ UdpLink::~UdpLink() {
   if (event_descriptor_ >= 0) close(event_descriptor_);
 }
 
-Result<> UdpLink::Attach(int epoll_descriptor, uint64_t token) {
+Result<> UdpLink::Attach(int epoll_descriptor, uint64_t first_token) {
   epoll_descriptor_ = epoll_descriptor;
-  token_ = token;
+  first_token_ = first_token;
   event_descriptor_ = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
-  epoll_event event{.events = EPOLLIN, .data = {.u64 = token}};
-  if (event_descriptor_ < 0 ||
-      epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, event_descriptor_, &event) != 0 ||
-      epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, socket_->GetDescriptor(), &event) != 0) {
-    return MakeError(ErrorCode::kUnavailable, "cannot add the link to epoll descriptor {}: {}",
-                     epoll_descriptor, std::strerror(errno));
+  for (uint64_t token = first_token; const int descriptor : ListDescriptors()) {
+    epoll_event event{.events = EPOLLIN, .data = {.u64 = token++}};
+    if (event_descriptor_ < 0 ||
+        epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      return MakeError(ErrorCode::kUnavailable, "cannot add the link to epoll descriptor {}: {}",
+                       epoll_descriptor, std::strerror(errno));
+    }
   }
   return {};
+}
+
+bool UdpLink::HasOwnEvent(std::span<const epoll_event> events) const {
+  return std::ranges::any_of(events, [this](const epoll_event& event) {
+    return event.data.u64 - first_token_ < kTokenCount;
+  });
 }
 
 void UdpLink::ListHotState(CacheLineList& list) const {
@@ -72,7 +81,7 @@ void UdpLink::PrefetchPeer(HostId peer) const {
 
 void UdpLink::SetSocketWatched(bool is_watched) {
   if (std::exchange(is_socket_watched_, is_watched) == is_watched) return;
-  epoll_event event{.events = is_watched ? uint32_t{EPOLLIN} : 0, .data = {.u64 = token_}};
+  epoll_event event{.events = is_watched ? uint32_t{EPOLLIN} : 0, .data = {.u64 = first_token_}};
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, socket_->GetDescriptor(), &event);
 }
 
@@ -125,7 +134,7 @@ void UdpLink::Dispatch(const ReceivedDatagram& datagram, Handler handler) {
   handler(datagram);
 }
 
-bool UdpLink::ReceiveInline(Time end_time, Handler handler) {
+bool UdpLink::ReceiveInline(Time end_time, bool reads_query_socket, Handler handler) {
   const size_t max_count = undrained_count_ + kMaxReceiveDatagramCount;
   const auto count_and_handle = [&](const ReceivedDatagram& datagram) {
     ++undrained_count_;
@@ -134,7 +143,9 @@ bool UdpLink::ReceiveInline(Time end_time, Handler handler) {
   Time now = Clock::now();
   bool is_drained = false;
   for (int call = 0; call < kMaxReceiveCallCount && undrained_count_ < max_count; ++call) {
-    is_drained = receiver_.ReceiveBatch(max_message_count_, count_and_handle);
+    reads_query_socket = reads_query_socket && !receiver_.ReadQuerySocket(max_message_count_);
+    is_drained =
+        receiver_.ReceiveBatch(max_message_count_, count_and_handle) && !reads_query_socket;
     const Time start_time = std::exchange(now, Clock::now());
     if (now - start_time > kMaxBatchTime) {
       max_message_count_ = (max_message_count_ + 1) / 2;
@@ -150,8 +161,10 @@ bool UdpLink::ReceiveInline(Time end_time, Handler handler) {
 
 // After a change, the sockets that had the earlier datagrams are read first.
 void UdpLink::ReceiveFromThreads(Time end_time, Handler handler) {
-  const bool may_be_readable = has_unpartitioned_backlog_ || !threads_->NeedsDelivery();
-  if (may_be_readable && ReceiveInline(end_time, handler)) has_unpartitioned_backlog_ = false;
+  const bool may_be_readable =
+      has_unpartitioned_backlog_ || receiver_.HasDeferredMessages() || !threads_->NeedsDelivery();
+  if (may_be_readable && ReceiveInline(end_time, /*reads_query_socket=*/true, handler))
+    has_unpartitioned_backlog_ = false;
   if (has_unpartitioned_backlog_) return;
   size_t count = 0;
   size_t byte_count = 0;
@@ -172,14 +185,19 @@ void UdpLink::ReceiveFromThreads(Time end_time, Handler handler) {
   }
 }
 
-void UdpLink::Receive(Time now, Time end_time, bool is_readable, Handler handler) {
-  if (!is_readable && !HasUndelivered()) return;
+void UdpLink::Receive(Time now, Time end_time, std::span<const epoll_event> events,
+                      Handler handler) {
+  if (!HasOwnEvent(events) && !HasUndelivered()) return;
   const auto dispatch = [&](const ReceivedDatagram& datagram) { Dispatch(datagram, handler); };
   if (is_partitioned_ || (threads_ && threads_->NeedsDelivery()))
     return ReceiveFromThreads(end_time, dispatch);
   const LoadMeter& load = receiver_.GetLoad();
+  const bool is_query_socket_readable =
+      std::ranges::any_of(events, [this](const epoll_event& event) {
+        return event.data.u64 == first_token_ + kQueryTokenOffset;
+      });
   // A loop that is being preempted falls behind without using a whole core.
-  const bool is_behind = !ReceiveInline(end_time, dispatch) &&
+  const bool is_behind = !ReceiveInline(end_time, is_query_socket_readable, dispatch) &&
                          undrained_count_ >= kMaxReceiveDatagramCount && load.IsSustained(now) &&
                          !load.HasLargeMessages();
   if (io_thread_count_ > 0 && (is_behind || NeedsThread(load, now)) && StartThreads()) {

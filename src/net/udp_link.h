@@ -12,10 +12,11 @@ class UdpLink final : public Link {
   UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket, const cpu_set_t& cpus);
   ~UdpLink() override;
 
-  Result<> Attach(int epoll_descriptor, uint64_t token) override;
+  Result<> Attach(int epoll_descriptor, uint64_t first_token) override;
   void ListHotState(CacheLineList& list) const override;
   void PrefetchPeer(HostId peer) const override;
-  void Receive(Time now, Time end_time, bool is_readable, Handler handler) override;
+  void Receive(Time now, Time end_time, std::span<const epoll_event> events,
+               Handler handler) override;
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void SendSealedDatagram(const SocketAddress& address, Bytes datagram) override;
@@ -26,7 +27,7 @@ class UdpLink final : public Link {
   Time Flush(Time now) override;
   LinkLoad MeasureLoad(Time now) override;
   [[nodiscard]] std::vector<int> ListDescriptors() const override {
-    return {event_descriptor_, socket_->GetDescriptor()};
+    return {socket_->GetDescriptor(), socket_->GetQueryDescriptor(), event_descriptor_};
   }
   Duration TakeExcessBusyTime(Duration loop_time) override;
   void SetPeers(LinkPeers peers) override;
@@ -39,8 +40,9 @@ class UdpLink final : public Link {
 
   // For the shaped link, which holds datagrams between these steps.
 
+  [[nodiscard]] bool HasOwnEvent(std::span<const epoll_event> events) const;
   // Reads a bounded number of datagrams on the calling thread. Returns true if none is left.
-  bool ReceiveInline(Time end_time, Handler handler);
+  bool ReceiveInline(Time end_time, bool reads_query_socket, Handler handler);
   // Calls `handler` with `datagram` as the datagram being handled.
   void Dispatch(const ReceivedDatagram& datagram, Handler handler);
   [[nodiscard]] Route GetRoute(const DatagramHeader& header) const;
@@ -56,7 +58,9 @@ class UdpLink final : public Link {
     SocketAddress current;
   };
 
-  [[nodiscard]] bool HasUndelivered() const { return threads_ && threads_->HasUndelivered(); }
+  [[nodiscard]] bool HasUndelivered() const {
+    return receiver_.HasDeferredMessages() || (threads_ && threads_->HasUndelivered());
+  }
   [[nodiscard]] bool IsMember(HostId peer) const {
     return peer < addresses_.size() && addresses_[peer].configured;
   }
@@ -90,11 +94,11 @@ class UdpLink final : public Link {
 
   int epoll_descriptor_ = -1;
   int event_descriptor_ = -1;
-  uint64_t token_ = 0;
+  uint64_t first_token_ = 0;
   bool is_socket_watched_ = true;
   // Of one system call. One datagram can start hundreds of calls, so it adapts to their cost.
   size_t max_message_count_ = DatagramReceiver::kMessageCount;
-  size_t undrained_count_ = 0;  // Of the datagrams since the socket was last empty.
+  size_t undrained_count_ = 0;  // Of the datagrams since both sockets were last empty.
 
   SendBatch batch_;
   LoadMeter send_load_{std::chrono::microseconds(10)};
@@ -105,7 +109,8 @@ class UdpLink final : public Link {
   LoadMeter partition_load_{std::chrono::microseconds(1)};
   bool is_send_offloaded_ = false;
   bool is_partitioned_ = false;
-  bool has_unpartitioned_backlog_ = false;  // The first socket has not been empty since the change.
+  bool has_unpartitioned_backlog_ =
+      false;  // The main and the query socket have not been empty since the change.
   Time partition_time_;
   Time merged_reply_time_;
   uint64_t merged_reply_count_ = 0;

@@ -28,6 +28,26 @@ uint64_t ComputeReceiveCapacity(uint64_t kernel_buffer_bytes, uint32_t mtu) {
   return datagram_count * (mtu - kIpUdpBytes + kFramingBytes);
 }
 
+// The port of a shaped link needs all datagrams in the order of their arrival.
+std::optional<uint8_t> FindQueryDscp(const LinkOptions& options) {
+  const auto& dscps = options.dscp_map.values;
+  if (options.shaping || dscps[kQueryQueue] == dscps[kControlQueue]) return std::nullopt;
+  return dscps[kQueryQueue];
+}
+
+// Returns `socket_index` for `dscp`, and otherwise 0. The first 16 bits of an IPv4 header end with
+// the DSCP and 2 bits of ECN; those of an IPv6 header have 4 further bits.
+std::vector<sock_filter> BuildDscpFilter(uint8_t dscp, uint32_t socket_index) {
+  constexpr uint32_t kIpv6Prefix = 6 << 12;
+  return {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF)),
+          BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kIpv6Prefix, 0, 1),
+          BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),
+          BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 0xFC),
+          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, uint32_t{dscp} << 2, 0, 1),
+          BPF_STMT(BPF_RET | BPF_K, socket_index),
+          BPF_STMT(BPF_RET | BPF_K, 0)};
+}
+
 }  // namespace
 
 int SocketCalls::SendMessages(int descriptor, mmsghdr* messages, unsigned count) {
@@ -51,6 +71,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::Open(const LinkOptions& options,
 UdpSocket::UdpSocket(const LinkOptions& options)
     : address_(options.bind_address),
       buffer_bytes_(static_cast<int>(std::min<uint64_t>(options.socket_buffer_bytes, INT_MAX / 2))),
+      query_dscp_(FindQueryDscp(options)),
       calls_(options.socket_calls != nullptr ? *options.socket_calls : kernel_calls),
       log_warning_(options.log_warning) {}
 
@@ -116,7 +137,10 @@ Result<> UdpSocket::SetPartitioned(bool is_partitioned) {
   if (is_partitioned) {
     filter = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kEnvelopeHostOffset),
               BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<uint32_t>(GetPartitionCount())),
-              BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1), BPF_STMT(BPF_RET | BPF_A, 0)};
+              BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, kFirstPartitionIndex),
+              BPF_STMT(BPF_RET | BPF_A, 0)};
+  } else if (query_dscp_) {
+    filter = BuildDscpFilter(*query_dscp_, kQueryIndex);
   }
   const sock_fprog program{.len = static_cast<uint16_t>(filter.size()), .filter = filter.data()};
   if (setsockopt(GetDescriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) !=
@@ -132,7 +156,8 @@ Result<> UdpSocket::Configure(const LinkOptions& options, size_t partition_count
   address_ = address_.WithPort(send_sockets_[0].port);
   // A closed socket's index goes to the last one, whenever a child process has closed it too. So
   // those that can be replaced must come last.
-  while (result && GetPartitionCount() < partition_count) result = AddReceiveSocket();
+  while (result && receive_sockets_.size() < kFirstPartitionIndex + partition_count)
+    result = AddReceiveSocket();
   if (result) result = ReplaceSendSocket(0);
   // The kernel accepts a program only once a second socket has formed the port's group.
   if (result) result = SetPartitioned(false);

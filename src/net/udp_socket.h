@@ -1,6 +1,10 @@
-// The link's UDP sockets: one that receives, the partitions that receive in its place under load,
+// The link's UDP sockets: two that receive, the partitions that receive in their place under load,
 // and others that only send. The first of those shares the port; the rest open ephemeral ports at
 // their first use (see kSourcePortCount).
+//
+// The *query socket* receives the DSCP of kQueryQueue, and the *main socket* all else. So requests
+// do not wait behind the replies of this host's own gathers, as in a switch. See
+// journal/gather-latency.md.
 //
 // A datagram counts against its socket's send buffer until the device has sent it, so datagrams
 // that wait for the link-layer address of a dead host can fill the buffer for seconds. A socket
@@ -45,9 +49,12 @@ class UdpSocket {
   ~UdpSocket();
 
   [[nodiscard]] int GetDescriptor() const { return receive_sockets_.front().descriptor; }
-  [[nodiscard]] size_t GetPartitionCount() const { return receive_sockets_.size() - 1; }
+  [[nodiscard]] int GetQueryDescriptor() const { return receive_sockets_[kQueryIndex].descriptor; }
+  [[nodiscard]] size_t GetPartitionCount() const {
+    return receive_sockets_.size() - kFirstPartitionIndex;
+  }
   [[nodiscard]] int GetPartitionDescriptor(size_t index) const {
-    return receive_sockets_[index + 1].descriptor;
+    return receive_sockets_[kFirstPartitionIndex + index].descriptor;
   }
   // Whether further datagrams go to the partitions, by their senders' host ids.
   Result<> SetPartitioned(bool is_partitioned);
@@ -71,6 +78,9 @@ class UdpSocket {
   void ListHotState(CacheLineList& list) const { list.AddObjects(*this, calls_); }
 
  private:
+  static constexpr uint32_t kQueryIndex = 1;
+  static constexpr uint32_t kFirstPartitionIndex = 2;
+
   struct Option {
     int level;
     int name;
@@ -97,6 +107,7 @@ class UdpSocket {
   std::array<BoundSocket, kSourcePortCount> send_sockets_;
   SocketAddress address_;
   int buffer_bytes_;
+  std::optional<uint8_t> query_dscp_;  // Absent if the query socket is unused.
   SocketCalls& calls_;
   std::function<void(std::string_view)> log_warning_;
   bool supports_segmentation_ = false;

@@ -14,7 +14,11 @@
 namespace coflow {
 namespace {
 
-enum Token : uint64_t { kLinkToken = NodeRuntime::kDriverToken + 1, kTaskToken, kTimerToken };
+enum Token : uint64_t {
+  kLinkToken = NodeRuntime::kDriverToken + 1,
+  kTaskToken = kLinkToken + Link::kTokenCount,
+  kTimerToken
+};
 
 // The link and the clients each get this long in an iteration. The Poll and the writes that follow
 // take about as long again. See journal/event-loop-stalls.md.
@@ -82,8 +86,8 @@ void NodeRuntime::MoveEventSources(int from_descriptor, int to_descriptor) {
   };
   move_descriptor(tasks_.GetDescriptor(), EPOLLIN | EPOLLET, kTaskToken);
   move_descriptor(timer_.GetDescriptor(), EPOLLIN | EPOLLET, kTimerToken);
-  for (const int descriptor : link_->ListDescriptors())
-    move_descriptor(descriptor, EPOLLIN, kLinkToken);
+  for (uint64_t token = kLinkToken; const int descriptor : link_->ListDescriptors())
+    move_descriptor(descriptor, EPOLLIN, token++);
 }
 
 Result<> NodeRuntime::LoadHost() {
@@ -239,34 +243,32 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   if (!events.empty()) timer_.NoteWakeUp(start_time);
   if (HasToken(events, kTimerToken)) has_only_messages_ = false;
   socket_delay_ = {};
-  link_->Receive(
-      now_, now_ + kTimeSlice, HasToken(events, kLinkToken),
-      [this](const ReceivedDatagram& datagram) {
-        // The time must not precede the datagram's departure, or the time_left in a
-        // lead's answer would put a watcher's deadline too late. This thread can be
-        // descheduled within a batch.
-        now_ = Clock::now();
-        // The first datagram has waited longest.
-        if (socket_delay_ == Duration::zero()) lateness_.RecordEvent(datagram.arrival, now_);
-        if (datagram.peer == kUnknownHost) return HandleJoinRequest(datagram);
-        if (datagram.is_join_response) return HandleJoinResponse(datagram);
-        const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence,
-                                    datagram.datagram_count};
-        if (Prober::IsProbe(datagram.plaintext)) {
-          has_only_messages_ = false;
-          if (node_->AcceptDatagram(now_, origin))
-            prober_.HandleDatagram(
-                *link_, datagram, [this](HostAction action) { return TakeRemoteAction(action); },
-                [this](const ServiceQuery& query) { return TakeServiceSnapshot(query); });
-          return;
-        }
-        if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
-        socket_delay_ = now_ - datagram.arrival;
-        node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
-        node_->HandleDatagram(
-            now_, origin, datagram.plaintext,
-            datagram.verified_reply != nullptr ? std::move(*datagram.verified_reply) : nullptr);
-      });
+  link_->Receive(now_, now_ + kTimeSlice, events, [this](const ReceivedDatagram& datagram) {
+    // The time must not precede the datagram's departure, or the time_left in a
+    // lead's answer would put a watcher's deadline too late. This thread can be
+    // descheduled within a batch.
+    now_ = Clock::now();
+    // The first datagram has waited longest.
+    if (socket_delay_ == Duration::zero()) lateness_.RecordEvent(datagram.arrival, now_);
+    if (datagram.peer == kUnknownHost) return HandleJoinRequest(datagram);
+    if (datagram.is_join_response) return HandleJoinResponse(datagram);
+    const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence,
+                                datagram.datagram_count};
+    if (Prober::IsProbe(datagram.plaintext)) {
+      has_only_messages_ = false;
+      if (node_->AcceptDatagram(now_, origin))
+        prober_.HandleDatagram(
+            *link_, datagram, [this](HostAction action) { return TakeRemoteAction(action); },
+            [this](const ServiceQuery& query) { return TakeServiceSnapshot(query); });
+      return;
+    }
+    if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
+    socket_delay_ = now_ - datagram.arrival;
+    node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
+    node_->HandleDatagram(
+        now_, origin, datagram.plaintext,
+        datagram.verified_reply != nullptr ? std::move(*datagram.verified_reply) : nullptr);
+  });
   ServeClients(events);
   if (HasToken(events, kTaskToken)) {
     has_only_messages_ = false;

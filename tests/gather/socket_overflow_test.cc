@@ -31,6 +31,29 @@ TEST_F(SocketOverflowTest, LeadThatIsSlowerThanItsLinkLosesNoReply) {
   EXPECT_EQ(GetLeadMetrics().requests_retried, 0);
 }
 
+// A repeated probe for bytes that wait in the socket would start a PathMtuProber at their sender.
+TEST_F(SocketOverflowTest, LeadThatReadsItsRepliesLateDrawsNoPings) {
+  Start({.host_count = 101,
+         .fabric = {.link_mbps = 100'000, .port_buffer_bytes = 4 << 20},
+         .node = {.socket_buffer_bytes = 16 << 20},
+         .datagram_cpu_time = 20us,
+         .last_slow_host = 0});
+  size_t ping_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+      ping_count += std::is_same_v<Message, PingFrame>;
+    });
+    return true;
+  });
+  // The size changes, so the replies need second grants.
+  for (const uint64_t size : {200, 200, 200, 200, 50'000}) {
+    reply_size = size;
+    RunTogether(1);
+  }
+  EXPECT_EQ(ping_count, 0);
+  EXPECT_EQ(GetLeadMetrics().resend_requests_sent, 0);
+}
+
 TEST_F(SocketOverflowTest, SlowHandlersRunConcurrently) {
   StartFastLink(0us);
   handler = [this](HostId host, const ServiceCall& call) {

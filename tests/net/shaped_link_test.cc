@@ -25,7 +25,8 @@ TEST(ShapedLinkTest, IngressPortOrdersByTheDscpOnTheWireAndDropsTheTail) {
   sender.AddPeer(receiver);
   CommitOneDatagramPerQueue(sender);
   ASSERT_TRUE(receiver.PollUntil([&] {
-    receiver.link->Receive(Clock::now(), kNever, true,
+    const epoll_event event{.data = {.u64 = TestHost::kFirstToken}};
+    receiver.link->Receive(Clock::now(), kNever, std::span(&event, 1),
                            [&](const auto&) { receiver.sequences.push_back(0); });
     return receiver.link->GetCounters().link_ingress_port_drops == 4;
   }));
@@ -37,7 +38,7 @@ TEST(ShapedLinkTest, IngressPortOrdersByTheDscpOnTheWireAndDropsTheTail) {
 
 TEST(ShapedLinkTest, EgressPortOrdersByQueueAndDropsTheTail) {
   TestHost sender(0, {.shaping = ShapingOptions{kStalledPort, kStalledPort}});
-  TestHost receiver(1);
+  TestHost receiver(1, {.dscp_map = kSingleSocketDscpMap});
   sender.AddPeer(receiver);
   CommitOneDatagramPerQueue(sender);
   EXPECT_EQ(sender.link->GetCounters().link_datagrams_sent, 1);

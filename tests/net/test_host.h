@@ -21,8 +21,13 @@ inline std::vector<uint32_t> MakeSequence(size_t count) {
   return sequence;
 }
 
+// Its query queue has the DSCP of control datagrams, so a receiver keeps the order of all queues.
+inline constexpr DscpMap kSingleSocketDscpMap{{0, 8, 16, 40, 32, 40, 48, 56}};
+
 class TestHost {
  public:
+  static constexpr uint64_t kFirstToken = 1;
+
   explicit TestHost(HostId id, LinkOptions options = {}) : id_(id) {
     options.host = id;
     if (options.boot_id == 0) options.boot_id = 100 + id;
@@ -33,7 +38,7 @@ class TestHost {
       warnings_.emplace_back(message);
     };
     link = OpenLink(std::move(options)).value();
-    EXPECT_TRUE(link->Attach(epoll_descriptor_, 1));
+    EXPECT_TRUE(link->Attach(epoll_descriptor_, kFirstToken));
   }
   ~TestHost() {
     link.reset();
@@ -60,9 +65,10 @@ class TestHost {
 
   // One iteration of the event loop, with the clock advanced by `clock_offset`.
   void Poll(int timeout_ms = 1) {
-    epoll_event event{};
-    const bool is_readable = epoll_wait(epoll_descriptor_, &event, 1, timeout_ms) > 0;
-    link->Receive(Clock::now() + clock_offset, receive_end_time, is_readable,
+    std::array<epoll_event, Link::kTokenCount> events{};
+    const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), timeout_ms);
+    link->Receive(Clock::now() + clock_offset, receive_end_time,
+                  std::span(events).first(std::max(event_count, 0)),
                   [&](const ReceivedDatagram& datagram) {
                     uint32_t sequence = 0;
                     std::memcpy(&sequence, datagram.plaintext.data(), sizeof sequence);

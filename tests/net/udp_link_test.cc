@@ -78,9 +78,11 @@ TEST_F(UdpLinkTest, ReceiveYieldsAtItsEndTimeAndLosesNothing) {
 }
 
 TEST_F(UdpLinkTest, DeliversIdentitySizeAndDscp) {
+  TestHost ordered_receiver(1, {.dscp_map = kSingleSocketDscpMap});
+  sender.AddPeer(ordered_receiver);
   const std::vector<size_t> sizes = {1439, 1439, 700, 1439, 5, 5, 900, 900};
-  receiver.on_datagram = [&](const ReceivedDatagram& datagram) {
-    const uint32_t sequence = receiver.sequences.back();
+  ordered_receiver.on_datagram = [&](const ReceivedDatagram& datagram) {
+    const uint32_t sequence = ordered_receiver.sequences.back();
     EXPECT_EQ(datagram.peer, 0);
     EXPECT_EQ(datagram.boot_id, 100);
     EXPECT_EQ(datagram.plaintext.size(), sizes[sequence % 8]);
@@ -90,7 +92,7 @@ TEST_F(UdpLinkTest, DeliversIdentitySizeAndDscp) {
     sender.Commit({1, static_cast<uint8_t>(sequence / 7)}, sequence, sizes[sequence % 8]);
   }
   EXPECT_EQ(sender.link->Flush(Clock::now()), kNever);
-  EXPECT_EQ(receiver.TakeSequences(56), MakeSequence(56));
+  EXPECT_EQ(ordered_receiver.TakeSequences(56), MakeSequence(56));
   EXPECT_EQ(sender.link->GetCounters().link_send_calls, 1);
 }
 

@@ -63,13 +63,15 @@ LoopCost RunLoop(Link& link, Time end, const std::function<void(uint64_t)>& on_n
     const Time timeout = std::min(end, link.Flush(Clock::now()));
     const int64_t wait_ns = std::max<int64_t>(0, (timeout - Clock::now()).count());
     const timespec wait{wait_ns / 1'000'000'000, wait_ns % 1'000'000'000};
-    epoll_event event{};
-    const bool is_readable = epoll_pwait2(epoll_descriptor, &event, 1, &wait, nullptr) > 0;
-    link.Receive(Clock::now(), kNever, is_readable, [&](const ReceivedDatagram& datagram) {
-      uint64_t number = 0;
-      std::memcpy(&number, datagram.plaintext.data(), sizeof number);
-      on_number(number);
-    });
+    std::array<epoll_event, Link::kTokenCount> events{};
+    const int event_count =
+        epoll_pwait2(epoll_descriptor, events.data(), events.size(), &wait, nullptr);
+    link.Receive(Clock::now(), kNever, std::span(events).first(std::max(event_count, 0)),
+                 [&](const ReceivedDatagram& datagram) {
+                   uint64_t number = 0;
+                   std::memcpy(&number, datagram.plaintext.data(), sizeof number);
+                   on_number(number);
+                 });
   }
   close(epoll_descriptor);
   cost.cpu_seconds = ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID);

@@ -47,10 +47,7 @@ class StoredCoflows {
     lead_.HandleAck(peer, frame);
   }
   void HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
-    const Holding* holding = inventory_.FindHolding(frame.key);
-    AnswerLeadFactQuery(witness_, log_, transmitter_, peer, frame,
-                        (holding != nullptr && holding->outcome.IsSuccess()) ||
-                            copies_.FindSuccess(frame.key).IsSuccess());
+    AnswerLeadFactQuery(witness_, log_, transmitter_, peer, frame);
   }
   void HandleFrame(HostId peer, const LeadFactFrame& frame) {
     outcome_search_.HandleResponse(peer, frame);
