@@ -210,6 +210,18 @@ Duration IoThreads::ReadPartition(size_t index) {
   return start_time - first_arrival;
 }
 
+void IoThreads::DrainPartitions() {
+  for (Partition& partition : partitions_) {
+    const std::lock_guard lock(partition.mutex);
+    const auto append = [&](const ReceivedDatagram& datagram) {
+      AppendDatagram(partition, datagram);
+    };
+    while (!partition.receiver.ReceiveBatch(DatagramReceiver::kMessageCount, append)) continue;
+    partition.receiver.GetMerger().Flush(append);
+    PushDatagrams(partition, Clock::now());
+  }
+}
+
 void IoThreads::ResumePartition(size_t index) {
   if (partitions_[index].is_paused.exchange(false))
     ScheduleTask(EPOLL_CTL_MOD, socket_.GetPartitionDescriptor(index), index);

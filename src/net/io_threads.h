@@ -38,6 +38,8 @@ class IoThreads {
   [[nodiscard]] bool NeedsDelivery() const { return received_.NeedsDelivery(); }
   // No datagram waits in a partition or for Deliver.
   [[nodiscard]] bool IsIdle() const { return is_idle_ && !HasUndelivered() && !HasOpenReplies(); }
+  // Queues for Deliver all that the partitions hold. Call once no datagrams are steered to them.
+  void DrainPartitions();
   // Runs one task, if all threads are busy and one is waiting.
   void RunWaitingTask();
 

@@ -115,6 +115,8 @@ void UdpLink::SetPartitioned(bool is_partitioned) {
   if (!socket_->SetPartitioned(is_partitioned)) return;
   is_partitioned_ = has_unpartitioned_backlog_ = is_partitioned;
   undrained_count_ = 0;
+  // Datagrams can arrive between the check that the threads are idle and the change.
+  if (!is_partitioned) threads_->DrainPartitions();
 }
 
 // A thread takes less from the event loop, and adds more to the total, when the load is a bulk
