@@ -46,6 +46,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Slow hosts on 250 machines](slow-hosts-on-machines.md)
 - [The search workload through daemons on 250 machines](search-on-machines.md)
 - [Where the time of a gather goes on 2,000 hosts](where-the-time-goes.md)
+- [What shortens the tail of `search` on machines](last-shards-on-machines.md)
 
 ## Scheduling and overload
 

@@ -98,3 +98,31 @@ Commit 9a29c890 on a fourth cluster, which was about as noisy as the first, with
 | Slow machines, and the last replies from those, % | 24, 39 | 24, 49 | 36, 73 |
 
 The typical gather still takes 3.8 times the limit, so the aim of twice the limit is missed.
+
+## `search` before the work on its speed
+
+Commit c5f705a5 with [a trace of each shard](../lab/experiments/last-shard-variants.patch) and without link-time optimization, on 2,000 daemons of 250 VMs. The load began when every host had its witnesses, which took 7 s for half of them and 12 s for all.
+The cluster was fairly quiet. Each column is one run of 7 to 19 counted seconds; `uniform` also ran eight variants of hedges, which differed by about 1 ms. Times are in milliseconds at the lead's daemon, of the gathers with timeouts from 150 ms that were not shed.
+
+| | `search` | `search`, never shed | `uniform` | Bare UDP with hedging |
+|---|---|---|---|---|
+| Gathers on time, %; shed | 90.2; 2.3 | 87.8 | 97.2; 0 | 96.5, 95.2 |
+| Stored coflows from 100 ms on time, %; shed | 46; 22 | 53 | | 99.8 with one replica |
+| **Typical gather** | **38** | **47** | **23** | **25, 28** |
+| **The limit,** as above | **8.4** | **8.4** | **8.4** | **8.4** |
+| Half, 90% and all requests have left; typical gather | 0.7, 0.7, 0.7 | 0.8, 0.8, 0.8 | 0.5, 0.5, 0.5 | |
+| Handlers have answered | 7, 13, 32 | 8, 15, 39 | 5, 8, 19 | |
+| Replies have arrived | 13, 22, 38 | 16, 27, 47 | 10, 14, 23 | |
+| Replies have arrived; slowest 1% | 112, 140, 188 | 206, missed | 49, 64, 82 | All: 97, 126 |
+| **Of the median machine's 4 vCPUs:** computing in the daemons; in the jobs | 0.84; 0.28 | 0.98; 0.28 | 0.51; 0.24 | 0.17 |
+| Sending and receiving in the tunnel | 1.13 | 1.23 | 0.88 | 0.83 |
+| Waiting for the disk; for the hypervisor; idle | 0.07; 0.17; 1.47 | 0.09; 0.20; 1.20 | 0; 0.17; 2.20 | 0; 0.10; 2.86 |
+| Threads that wait for a vCPU: daemons and jobs; the tunnel | 2.7; 3.0 | 3.9; 3.5 | 0.7; 2.3 | 0.1; 1.8 |
+| Packets that it sends a second | 10,200 | 11,800 | 7,400 | 6,900 |
+| Slow machines; the last replies from those; the late gathers that they lead, % | 7; 10; 21 | 6; 9; 14 | 5; 4; 22 | 7 |
+| Late gathers that the 16 busiest leads have, % | 13 | 18 | 2 | |
+
+A handler's time is the reply's arrival, less its wait in the lead's socket and half of its time in the network. 0.7.0 had 90.5% of the gathers and 15% of the stored coflows on time on the same machines.
+
+**The stored coflows are the difference.** Without them and the skew, the daemons already miss two thirds as many gathers as bare UDP. A stored flow took 6.3 packets, 2.7 of them Receipts, and they come in bursts at one host.
+Meanwhile the calls to the other seven hosts of its machine wait in the tunnel. So the last shards were mostly on healthy machines that were busy with others' work, and no [rule for hedges](last-shards-on-machines.md) helped much.
