@@ -18,7 +18,7 @@ another run, which requires the opposite action, gives it the same of both.
 
 - **U12, a cluster file that omits a host.** A recovery trusted that every host had responded, although the sets that it found named hosts outside the file. It now asks for a `recovery_id` then
   (`SupersededHistoryTest.RecoveryWithAFileThatOmitsTheCurrentRegistrars`). An omitted host that no set names stays invisible.
-- **U5, an upgraded host on a copied directory.** It [no longer votes](bugs/bug-1920-backup-from-before-upgrade.md) in a set without ids. A copy of a directory of 0.6.0 that does not preserve modification times looks like the original.
+- **U5, an upgraded host on a copied directory.** It [no longer votes](bugs/bug-1920-backup-from-before-upgrade.md) in a set without ids. A copy of a directory of 0.6.0 that does not preserve modification times looks like the original. The log of that release has no reliable wall-clock time with which to compare the birth times of its files.
 
 ## Options that were rejected
 

@@ -12,6 +12,6 @@ host 2 in the lost rack. Host 7 searches for it until every host has responded, 
 
 **Fix.** Counting only known successes would hide a flow with one copy left on a receiver with a new disk. But host 7 was also the lead, and its committed facts have no
 success, so no `Send` can have succeeded. The gauge omits the sought flows of such a coflow, unless the host has run `coflow recover`. The search goes on. With another
-lead the flow still counts, because a lead without a record may have lost its history.
+lead the flow still counts, because a lead without a record may have lost its history, or have forgotten a success while this receiver was removed.
 
-**Tests.** `RevokedReportTest.FlowOfACoflowThatNeverSucceededIsNotUnrepaired`, `status/rack_loss_leaves_unrepaired_flow`.
+**Tests.** `RevokedReportTest.FlowOfACoflowThatNeverSucceededIsNotUnrepaired`, `status/rack_loss_leaves_unrepaired_flow`. With another lead, `KnownLossTest.FlowOfAnotherLeadsUnfinishedCoflowIsNotUnrepaired` is expected to fail.

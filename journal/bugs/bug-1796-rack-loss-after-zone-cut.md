@@ -13,6 +13,6 @@ in one rack. That change could not end, but every later election needed a quorum
 
 **Fix.** No change begins unless half of the current voters respond. A change that is due still counts as a stall, so the error and its remedy are as
 before. One case remains, and is part of [U4](bug-u4-both-disks-within-repair-time.md): after a cut of about 20 s, a deputy in the other zone has
-moved the set to its two racks, until the owner moves it back at the heal.
+moved the set to its two racks, until the owner moves it back at the heal. To the deputy the cut looks like the loss of a zone, after which it must restore three replicas.
 
-**Tests.** `ZoneCutTest`, `history/rack_loss_after_zone_cut_loses_quorum`.
+**Tests.** `ZoneCutTest`, `history/rack_loss_after_zone_cut_loses_quorum`. For the remaining case, `KnownLossTest.RackLossAtTheHealOfALongZoneCutLeavesEveryQuorum` is expected to fail.

@@ -1,6 +1,6 @@
 # K1904: After a zone fails link by link, a receiver elsewhere cannot read an acknowledged coflow
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the core.
@@ -15,6 +15,9 @@ If all three witnesses got the success from the lead, the same `Read` succeeds a
 one of them can be in the lead's zone. After the deputy has replaced that one, only one has `is_from_lead`, so the success is never final. `src/core/retention/README.md` has that rule, but the manual does not. The other receiver,
 and the sender whose `Send` succeeded, know the outcome, but nobody asks them.
 
-**Fix** Also ask the holders and the other receivers that the lead's fact names, since an announced success is committed. Otherwise state the case in the manual.
+**Fix** A witness with a success names up to eight other receivers. The search asks those and up to eight holders. If any host has recorded the success as a receiver or a holder, the lead has committed it,
+and the newest version on a read quorum of the witnesses is final. It stays unknown if no such host responds, or all run 0.7.0.
 
-**Tests** `tests/reproductions/fleet/zone_cut_hides_acknowledged_success.py`: broken in 3 of 3 runs; the control held in 2 of 2.
+**Cost** Two trailing fields of LeadFact. If a success is not final and one of those hosts is silent, the error of `Read` comes after `outcome_timeout`.
+
+**Tests** `LostLeadTest.SuccessThatAnotherReceiverOrAHolderHasRecordedIsFinal`, `fleet/zone_cut_hides_acknowledged_success`.

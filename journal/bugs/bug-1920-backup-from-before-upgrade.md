@@ -14,4 +14,4 @@ for it takes a new one and, as a witness, loses its watermark, so it has no vote
 
 **Cost.** A directory of 0.4.0 to 0.6.0 that is copied just before its upgrade counts as restored. If most hosts do that together, they need `coflow recover --assume-current`.
 
-**Tests.** `RestoredDataDirectoryTest`, `PosixTest.RecognizesACopyThatPreservesTheModificationTime`. Script: `operations/backup_from_before_upgrade_undoes_release`.
+**Tests.** `RestoredDataDirectoryTest`, `PosixTest.RecognizesACopyThatPreservesTheModificationTime`. Script: `operations/backup_from_before_upgrade_undoes_release`, which is expected to fail with `--without-times`.

@@ -227,7 +227,8 @@ struct StatusAckFrame {
   }
 };
 
-// Receiver to the witnesses of a silent lead: requests a LeadFactFrame.
+// Receiver to the witnesses of a silent lead, and to hosts that may have heard of its success:
+// requests a LeadFactFrame.
 struct LeadFactQueryFrame {
   HostId lead = kUnknownHost;
   CoflowKey key = 0;
@@ -250,12 +251,19 @@ struct LeadFactFrame {
   bool is_from_lead = false;  // The source has synced this version in a session of the lead.
   uint32_t flow_count = 0;    // See GetTargetFlowCount.
   uint64_t manifest_sum = 0;  // See AcceptedManifest.
+  // As a receiver or a holder, the source has recorded a success, which is thus committed.
+  bool is_success_announced = false;
+  std::vector<HostId> receivers;  // With a success in `outcome`: some of the coflow's other ones.
+
+  static constexpr size_t kMaxReceiverCount = 8;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(lead, Fixed64{key}, witnesses, watermark, version, outcome, is_from_lead, flow_count);
-    if (Codec::kIsDecoder || manifest_sum != 0)
-      SerializeTrailingFields(codec, Fixed64{manifest_sum});
+    const bool has_suffix = Codec::kIsDecoder || is_success_announced || !receivers.empty();
+    if (has_suffix || manifest_sum != 0) SerializeTrailingFields(codec, Fixed64{manifest_sum});
+    if (has_suffix) SerializeTrailingFields(codec, is_success_announced, receivers);
+    codec.Require(receivers.size() <= kMaxReceiverCount);
   }
 };
 

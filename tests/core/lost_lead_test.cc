@@ -95,6 +95,28 @@ TEST_F(LostLeadTest, RestartedWitnessesCountOnceTheLeadIsRemoved) {
   EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
 }
 
+// K1904. Witness 3 is lost with the lead, and witness 2 gets the success only from a deputy. The
+// host that knows of the announcement is no voter.
+TEST_F(LostLeadTest, SuccessThatAnotherReceiverOrAHolderHasRecordedIsFinal) {
+  for (const HostId other_receiver : {0, 10}) {
+    SCOPED_TRACE(other_receiver);
+    Start({.host_count = 12});
+    const HostId last_sender = other_receiver == 0 ? 9 : 0;
+    coflow =
+        Create(0, {.timeout = 5s, .flows = {{0, receiver, 9}, {1, other_receiver, last_sender}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], kFlowSize);
+    cluster->RunFor(200ms);
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      return datagram.source != 0 ||
+             (datagram.destination != 2 && datagram.destination != receiver);
+    });
+    CompleteAndLoseLead();
+    GetHost(3).Kill();
+    EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
+  }
+}
+
 TEST_F(LostLeadTest, WitnessesKeepTheSuccessUntilEveryReceiverHasIt) {
   SyncFirstFlow(900ms);
   CompleteAndLoseLead();

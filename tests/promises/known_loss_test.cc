@@ -1,6 +1,7 @@
 // The losses and wrong answers for which no host has evidence; see
 // journal/undetectable-rollbacks.md. Each test states the right result, and expects that statement
 // to fail.
+#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
 #include "promises/quorum_fixture.h"
@@ -118,6 +119,43 @@ TEST_F(KnownLossTest, ReleaseSurvivesADiskLossAndTheLossOfTheRecoveryId) {
   cluster->SetRecoveryId(0, 0);
   StartHosts({0, 1, 2, 3});
   ExpectKnownFailure(!IsReadable(coflow));
+}
+
+// The remainder of K1233. No Send has succeeded, but a lead without a record does not show that.
+TEST_F(KnownLossTest, FlowOfAnotherLeadsUnfinishedCoflowIsNotUnrepaired) {
+  constexpr HostId kLead = 4;
+  Coflow coflow = Create(kLead, {.timeout = 900ms, .flows = {{0, 0, sender}, {1, 3, 2}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], kFlowBytes);
+  cluster->RunFor(500ms);
+  KillHosts({sender});
+  Restart(kLead);
+  Restart(0, /*wipe_disk=*/true);
+  cluster->RunFor(40s);
+  ASSERT_EQ(GetHost(0).GetMetrics().inbound_coflows, 1U);
+  ExpectKnownFailure(GetHost(0).GetMetrics().unrepaired_flows == 0);
+}
+
+// The remainder of K1796. During the cut, a deputy moves a set to the two racks of its zone.
+TEST_F(KnownLossTest, RackLossAtTheHealOfALongZoneCutLeavesEveryQuorum) {
+  constexpr HostId kHostCount = 8;
+  SimulatedClusterOptions options{.host_count = kHostCount};
+  for (HostId host = 0; host < kHostCount; ++host)
+    options.labels.push_back({fmt::format("rack{}", host % 4), fmt::format("zone{}", host % 2)});
+  Start(std::move(options));
+  cluster->RunFor(1s);
+  for (HostId host = 0; host < kHostCount; ++host) {
+    const auto other_host = static_cast<HostId>((host + 1) % kHostCount);
+    ExpectOnTime(Launch(host, {.timeout = 5s, .flows = {{0, host, other_host}}}, kFlowBytes));
+  }
+  cluster->GetFabric().Partition({0, 2, 4, 6});
+  cluster->RunFor(40s);
+  cluster->GetFabric().HealPartitions();
+  for (const HostId host : {0, 4}) LoseHost(host);
+  cluster->RunFor(14s);
+  StartHosts({0, 4});
+  cluster->RunFor(60s);
+  ExpectKnownFailure(cluster->SumMetrics().needs_recovery == 0);
 }
 
 // U12.

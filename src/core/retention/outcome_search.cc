@@ -60,7 +60,7 @@ void OutcomeSearch::StartSearch(const Holding& holding) {
 
 // The first candidates may have no store, so each round without a set asks four times as many.
 void OutcomeSearch::SendQueries(CoflowKey key, const Search& search) {
-  absl::btree_set<HostId> hosts;
+  absl::btree_set<HostId> hosts = search.participants;
   if (search.witnesses.version == FactVersion{}) {
     const size_t host_count = (kWitnessCount + kSpareCount) << (2 * search.round_count);
     for (const HostId host : ListLikelyVoters(services_.options, search.lead, host_count,
@@ -74,6 +74,23 @@ void OutcomeSearch::SendQueries(CoflowKey key, const Search& search) {
   for (const HostId host : hosts) {
     if (!search.responses.contains(host))
       transmitter_.Post(host, LeadFactQueryFrame{search.lead, key});
+  }
+}
+
+void OutcomeSearch::QueryParticipants(CoflowKey key, Search& search,
+                                      std::vector<HostId> receivers) {
+  std::vector<HostId> hosts = std::move(receivers);
+  if (const Holding* holding = inventory_.FindHolding(key)) {
+    const std::vector<ManifestFlow>& flows = holding->manifest->GetFlows();
+    const size_t count = std::min(flows.size(), LeadFactFrame::kMaxReceiverCount);
+    for (size_t index = 0; index < count; ++index)
+      hosts.push_back(flows[index * flows.size() / count].holder);
+  }
+  for (const HostId host : hosts) {
+    if (host != search.lead && services_.options.membership->Contains(host) &&
+        !IsVoter(search.witnesses, host) && search.participants.insert(host).second) {
+      transmitter_.Post(host, LeadFactQueryFrame{search.lead, key});
+    }
   }
 }
 
@@ -140,19 +157,22 @@ bool OutcomeSearch::IsSuccessFinal(const Search& search, const Voters& voters) c
   // A read quorum of the voters would know a newer set.
   if (!has_quorum(Quorum::kRead, ListVoters(voters), [](const auto& /*response*/) { return true; }))
     return false;
-  const bool is_lead_removed = membership.IsRemoved(search.lead);
+  // These have every committed version.
+  const bool has_read_quorum =
+      has_quorum(Quorum::kRead, voters.witnesses,
+                 [](const LeadFactFrame& response) { return response.watermark != FactVersion{}; });
+  if (has_read_quorum && std::ranges::any_of(search.responses, [](const auto& entry) {
+        return entry.second.is_success_announced;
+      })) {
+    return true;
+  }
   size_t success_count = 0;
   for (const HostId host : voters.witnesses) {
     const auto found = search.responses.find(host);
     if (found == search.responses.end() && !membership.IsRemoved(host)) return false;
     success_count += found != search.responses.end() && found->second.outcome.IsSuccess();
   }
-  if (is_lead_removed) {
-    return success_count > 0 &&
-           has_quorum(Quorum::kRead, voters.witnesses, [](const LeadFactFrame& response) {
-             return response.watermark != FactVersion{};
-           });
-  }
+  if (membership.IsRemoved(search.lead)) return success_count > 0 && has_read_quorum;
   return success_count == voters.witnesses.size() && success_count > 1 &&
          has_quorum(Quorum::kWrite, voters.witnesses,
                     [](const LeadFactFrame& response) { return response.is_from_lead; });
@@ -187,11 +207,13 @@ void OutcomeSearch::HandleResponse(HostId peer, const LeadFactFrame& frame) {
       success != nullptr && HoldsForBothSides(search.witnesses, [&](const Voters& voters) {
         return IsSuccessFinal(search, voters);
       });
-  const bool has_all_responses = HoldsForBothSides(search.witnesses, [&](const Voters& voters) {
-    return std::ranges::all_of(ListVoters(voters), [&](HostId host) {
-      return search.responses.contains(host) || services_.options.membership->IsRemoved(host);
-    });
-  });
+  if (!is_final && frame.outcome.IsSuccess()) QueryParticipants(frame.key, search, frame.receivers);
+  const auto has_responded = [&](HostId host) {
+    return search.responses.contains(host) || services_.options.membership->IsRemoved(host);
+  };
+  const bool has_all_responses =
+      std::ranges::all_of(ListVoters(search.witnesses), has_responded) &&
+      (success == nullptr || std::ranges::all_of(search.participants, has_responded));
   if (!is_final && (!has_all_responses || AwaitsDeputy(search))) return;
   Holding* holding = inventory_.FindHolding(frame.key);
   if (is_final && IsEligible(holding)) {

@@ -5,7 +5,8 @@
 // must have synced it in a session of the lead itself, since a deputy also spreads uncommitted
 // facts. And because the lead's own disk may lack it, it must be on every witness, and on at least
 // two, to survive the loss of a disk. A lead that is declared removed has no next incarnation, so
-// its newest version counts.
+// its newest version counts. So does the newest one if the lead has announced a success to another
+// receiver, or a receiver to a holder, because the commit precedes that.
 #pragma once
 
 #include <deque>
@@ -35,6 +36,8 @@ class OutcomeSearch {
     int round_count = 0;
     WitnessSet witnesses;  // The newest set in `responses`.
     absl::btree_map<HostId, LeadFactFrame> responses;
+    // Other receivers and holders. They are asked once a witness has shown a success.
+    absl::btree_set<HostId> participants;
     absl::btree_set<HostId> checking_hosts;  // Each has sent an OutcomeCheckFrame.
   };
 
@@ -44,6 +47,7 @@ class OutcomeSearch {
   [[nodiscard]] bool IsSuccessFinal(const Search& search, const Voters& voters) const;
   // Whether a deputy can make the success final, by copying it to the other witnesses.
   static bool AwaitsDeputy(const Search& search);
+  void QueryParticipants(CoflowKey key, Search& search, std::vector<HostId> receivers);
   void SendQueries(CoflowKey key, const Search& search);
   void AdvanceSearches();
   void FinishSearch(CoflowKey key);

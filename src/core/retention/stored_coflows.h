@@ -47,7 +47,10 @@ class StoredCoflows {
     lead_.HandleAck(peer, frame);
   }
   void HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
-    AnswerLeadFactQuery(witness_, log_, transmitter_, peer, frame);
+    const Holding* holding = inventory_.FindHolding(frame.key);
+    AnswerLeadFactQuery(witness_, log_, transmitter_, peer, frame,
+                        (holding != nullptr && holding->outcome.IsSuccess()) ||
+                            copies_.FindSuccess(frame.key).IsSuccess());
   }
   void HandleFrame(HostId peer, const LeadFactFrame& frame) {
     outcome_search_.HandleResponse(peer, frame);

@@ -6,8 +6,9 @@
 namespace coflow {
 
 void AnswerLeadFactQuery(const Witness& witness, LogWriter& log, Transmitter& transmitter,
-                         HostId peer, const LeadFactQueryFrame& frame) {
+                         HostId peer, const LeadFactQueryFrame& frame, bool is_success_announced) {
   LeadFactFrame response{frame.lead, frame.key};
+  response.is_success_announced = is_success_announced;
   const FactTable* table = witness.FindTable(frame.lead);
   if (table == nullptr) return transmitter.Post(peer, response);
   response.witnesses = table->GetWitnesses();
@@ -21,6 +22,14 @@ void AnswerLeadFactQuery(const Witness& witness, LogWriter& log, Transmitter& tr
     response.manifest_sum = FindAcceptedManifestSum(*table, frame.key, peer);
     response.is_from_lead =
         response.version.epoch == watermark.epoch && response.version <= watermark;
+  }
+  if (response.outcome.IsSuccess()) {
+    std::vector<HostId> receivers = ReadReceivers(*table, frame.key);
+    std::erase_if(receivers, [&](HostId host) { return host == peer || host == frame.lead; });
+    // Hosts with near ids often fail together.
+    const size_t count = std::min(receivers.size(), LeadFactFrame::kMaxReceiverCount);
+    for (size_t index = 0; index < count; ++index)
+      response.receivers.push_back(receivers[index * receivers.size() / count]);
   }
   if (!response.outcome.IsSuccess() || response.is_from_lead)
     return transmitter.Post(peer, response);

@@ -6,6 +6,6 @@
 namespace coflow {
 
 void AnswerLeadFactQuery(const Witness& witness, LogWriter& log, Transmitter& transmitter,
-                         HostId peer, const LeadFactQueryFrame& frame);
+                         HostId peer, const LeadFactQueryFrame& frame, bool is_success_announced);
 
 }  // namespace coflow

@@ -59,4 +59,13 @@ std::optional<LeadFact> ReadLeadFact(const FactTable& table, CoflowKey key) {
   return fact;
 }
 
+std::vector<HostId> ReadReceivers(const FactTable& table, CoflowKey key) {
+  std::vector<HostId> receivers;
+  for (uint32_t index = 1; const auto part = ReadLeadValue<std::vector<HostId>>(table, key, index);
+       ++index) {
+    std::ranges::copy(*part, std::back_inserter(receivers));
+  }
+  return receivers;
+}
+
 }  // namespace coflow

@@ -8,5 +8,7 @@ namespace coflow {
 void WriteLeadFact(FactLog& facts, CoflowKey key, LeadFact fact);
 // The result has all its moves.
 std::optional<LeadFact> ReadLeadFact(const FactTable& table, CoflowKey key);
+// Of a success.
+std::vector<HostId> ReadReceivers(const FactTable& table, CoflowKey key);
 
 }  // namespace coflow

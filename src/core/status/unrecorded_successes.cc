@@ -4,16 +4,6 @@
 #include "core/status/timing.h"
 
 namespace coflow {
-namespace {
-
-std::optional<std::vector<HostId>> ReadReceivers(const FactTable& table, CoflowKey key,
-                                                 uint32_t index) {
-  const auto found = table.GetFacts().find({key, FactKind::kLead, index});
-  if (found == table.GetFacts().end()) return std::nullopt;
-  return DecodeValue<std::vector<HostId>>(found->second.value->GetResidentBytes());
-}
-
-}  // namespace
 
 void UnrecordedSuccesses::UpdateOwner(HostId lead, const FactTable& table) {
   if (services_.options.membership->Contains(lead)) {
@@ -28,9 +18,8 @@ void UnrecordedSuccesses::UpdateOwner(HostId lead, const FactTable& table) {
     const auto fact = ReadLeadFact(table, id.key);
     if (!fact || !fact->outcome.IsSuccess() || fact->is_acknowledged) continue;
     for (const ReceiverMove move : fact->moves) entries_.emplace(lead, move.from, id.key);
-    for (uint32_t index = 1; const auto receivers = ReadReceivers(table, id.key, index); ++index) {
-      for (const HostId receiver : *receivers) entries_.emplace(lead, receiver, id.key);
-    }
+    for (const HostId receiver : ReadReceivers(table, id.key))
+      entries_.emplace(lead, receiver, id.key);
   }
 }
 

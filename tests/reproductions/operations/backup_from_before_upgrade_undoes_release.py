@@ -9,6 +9,9 @@ The Read must fail, as it does after the restore of a later backup.
 With --partial, the cluster has eight hosts. Two keep their current directories and start last. The
 Read must fail once they run, because they have the receiver's later witness set.
 
+With --without-times, the restored files get new modification times, as from `cp -r`. That is expected
+to fail.
+
 With --control, the operator takes the backups after the last upgrade.
 """
 
@@ -25,6 +28,7 @@ CATCH_UP_TIME_S = 5
 def add_options(parser):
     parser.add_argument("--latest-build-directory", type=Path, default="build-release-0.6.0/build")
     parser.add_argument("--partial", action="store_true", help="restore six of eight hosts")
+    parser.add_argument("--without-times", action="store_true", help="do not preserve file times")
 
 
 def restart_hosts(cluster, hosts, creates_backups: bool) -> None:
@@ -55,6 +59,9 @@ def check_restore(cluster, options) -> str | None:
         cluster.stop_host(host)
     for host in restored_hosts:
         cluster.restore_backup(host)
+        if options.without_times:
+            for path in cluster.get_path(host, "data").iterdir():
+                path.touch()
     for group in (restored_hosts, current_hosts):
         for host in group:
             cluster.start_host(host)
