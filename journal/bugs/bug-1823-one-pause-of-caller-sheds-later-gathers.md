@@ -1,6 +1,6 @@
 # K1823: One pause of a caller gets its later gathers refused
 
-Status: open
+Status: fixed
 Severity: failed queries
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,6 @@ Severity: failed queries
 
 **Cause** The client reports that delay with each new gather for as long again.
 
-**What remains** Forget it once the client has emptied its input. No fix has been tried.
+**Fix** The first result that the node has sent after the backlog replaces the delay, once one gather has reported it for `coflow explain`.
 
-**Tests** `tests/reproductions/clients/one_pause_of_caller_sheds_later_gathers.py`, which is expected to fail.
+**Tests** `CallbackDelayMeterTest`, and `tests/reproductions/clients/one_pause_of_caller_sheds_later_gathers.py`.

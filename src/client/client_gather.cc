@@ -166,7 +166,7 @@ GatherHandle Client::Impl::StartGather(const GatherOptions& options, ReplyCallba
   const auto parent = options.parent != nullptr ? std::optional(*options.parent) : std::nullopt;
   GatherRequest request = BuildGatherRequest(options, Clock::now());
   if (options.parent != nullptr) InheritPriority(ServiceRunner::GetCall(*options.parent), request);
-  request.callback_delay = connection->GetCallbackDelay(
+  request.callback_delay = connection->GetCallbackDelayMeter().ReportDelay(
       Clock::now() - 3 * std::clamp(request.timeout, Duration::zero(), kMaxGatherTimeout));
   GatherObserver observer(request, std::move(on_reply), std::move(on_update));
   const RequestHeader no_parent;

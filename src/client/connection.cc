@@ -677,22 +677,9 @@ void DaemonConnection::HandleReply(uint64_t request_id, NodeReply reply) {
   }
   const Time now = Clock::now();
   // The session may already have ended the gather, which then has no further callback.
-  if (const auto report_time = FindReportTime(reply)) RecordCallbackDelay(now, *report_time);
+  if (const auto report_time = FindReportTime(reply))
+    callback_delay_meter_.RecordDelay(now, *report_time);
   session_.HandleReply(now, request_id, std::move(reply));
-}
-
-// A long delay stays valid for as long again, because the next batch waits behind this one.
-void DaemonConnection::RecordCallbackDelay(Time now, Time report_time) {
-  const Duration delay = now - report_time;
-  if (now + delay < callback_delay_time_.load() + callback_delay_.load()) return;
-  callback_delay_ = std::max(delay, Duration::zero());
-  callback_delay_time_ = now;
-}
-
-Duration DaemonConnection::GetCallbackDelay(Time min_time) const {
-  return callback_delay_time_.load(std::memory_order_relaxed) >= min_time
-             ? callback_delay_.load(std::memory_order_relaxed)
-             : Duration::zero();
 }
 
 void DaemonConnection::HandleLocalReplies(std::span<ipc::ReplyMessage> messages) {
@@ -760,7 +747,7 @@ void DaemonConnection::RunNextHandler() {
     const std::optional<Time> report_time = FindReportTime(delivery.reply);
     delivery.handler(std::move(delivery.reply));
     batch_handler_ = nullptr;
-    if (report_time) RecordCallbackDelay(Clock::now(), *report_time);
+    if (report_time) callback_delay_meter_.RecordDelay(Clock::now(), *report_time);
   }
   if (finished_request) disposer_.Add(std::move(*finished_request));
 }

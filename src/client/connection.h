@@ -15,6 +15,7 @@
 #include "client/anchored_path.h"
 #include "client/blocking_channel.h"
 #include "client/bulk_send_queue.h"
+#include "client/callback_delay_meter.h"
 #include "client/disposer.h"
 #include "client/ended_gather_bytes.h"
 #include "client/event_loop.h"
@@ -62,9 +63,7 @@ class DaemonConnection final : public EventHandler,
   void Reject(ReplyHandler handler, Error error);
 
   [[nodiscard]] EventDispatcher& GetDispatcher() const { return *dispatcher_; }
-  // How long the last final update of a gather took from the node to the end of its callback, or
-  // zero if it arrived before `min_time`.
-  [[nodiscard]] Duration GetCallbackDelay(Time min_time) const;
+  CallbackDelayMeter& GetCallbackDelayMeter() { return callback_delay_meter_; }
   [[nodiscard]] HostId GetHostId() const { return host_; }
   [[nodiscard]] bool SupportsShardIds() const { return supports_shard_ids_; }
   // Whether both are connected to one incarnation of a node, as one user.
@@ -134,7 +133,6 @@ class DaemonConnection final : public EventHandler,
   Result<> HandleHello(const ipc::Frame& frame);
   void HandleConnect(const LeadIdentity& identity);
   void HandleReply(uint64_t request_id, NodeReply reply);
-  void RecordCallbackDelay(Time now, Time report_time);
   void HandleLocalReplies(std::span<ipc::ReplyMessage> messages);
   void EnqueueDueCallbacks(Time now);
   void FinishReads();
@@ -170,8 +168,7 @@ class DaemonConnection final : public EventHandler,
   std::atomic<BootId> boot_id_ = 0;
   std::atomic<uint32_t> owner_uid_ = 0;
   std::atomic<Duration> node_clock_offset_{};  // See ipc/time_namespace.h.
-  std::atomic<Duration> callback_delay_{};
-  std::atomic<Time> callback_delay_time_{};
+  CallbackDelayMeter callback_delay_meter_;
   std::atomic<Time> version_rewrite_expiry_ = Time::min();  // A copy of the session's.
   std::atomic<uint64_t> last_request_id_ = 0;
   std::atomic<uint64_t> last_serve_request_id_ = 0;

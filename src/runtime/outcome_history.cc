@@ -97,8 +97,8 @@ nlohmann::json OutcomeHistory::ListOutcomes(Time now, uint32_t uid,
 }
 
 Duration OutcomeHistory::FindCallbackDelay(const Entry& entry) const {
-  // A client repeats a delay for as long again, and forgets it after three timeouts. A refusal is
-  // the result of earlier delays.
+  // A client repeats a delay for up to as long again, and forgets it after three timeouts. A
+  // refusal is the result of earlier delays.
   const Duration period = 3 * entry.record.timeout;
   const Time min_time =
       entry.end_time - (entry.record.miss_reason == MissReason::kRefused ? period : Duration{});
