@@ -83,6 +83,27 @@ With all changes, 16 slow hosts among 2,000 leave 83.1, 81.9 and 79.6 on time wi
 - **Less gossip gained nothing that could be measured.** Sending each update of the outlier table 5 times instead of 12 cost 0.5 points with three replicas. On the machines one run had 31.6 against 26.6, which is within their noise.
 - **`shared-cpu` is not limited by the cost of a shed gather.** Its shards were saturated throughout, and a gather cost them 650 µs in the overload against 390 with three callers.
 
+## One lead shed the queries of all
+
+With `search` through 2,000 daemons on noisy machines, 7% to 15% of the gathers were shed, and none with `uniform`. We blamed the stored coflows, which only `search` has. That was wrong.
+The simulator shed nothing either, until 80% of each socket's delay was hidden from its node, as the machines' tunnels hide it. A log of each shed query's threshold then showed the same two causes there and on the machines.
+
+1. **The skew.** No lead of `uniform` has the four slow samples within 600 ms that start a controller. The busiest leads of `search` do, and one on a slow machine started the shared threshold.
+   Three such starts shed 910 gathers of other leads in one run. A false start lasts for seconds, because shedding starts at a queueing of 50% and ends below 7.5%, which is within the noise.
+2. **States that grew younger,** which is [K2045](bugs/bug-2045-threshold-circulates-after-expiry.md). The stored coflows were shed by the thresholds of a few slow hosts, whose first, deepest states kept coming back.
+
+Passing on evidence had failed before, because only slow samples were passed on. Now the shared controller circulates without a threshold from the first lead's evidence on, and every other lead adds its samples, fast or slow.
+The newest state wins, so the surviving chain of samples is a random one, and it must meet the usual conditions of a start. The frames are unchanged.
+
+| 504 simulated hosts, `search`, three replicas, stalls and slow wake-ups, seed 1 | Gathers on time | Shed | Stored coflows shed |
+|---|---|---|---|
+| Before | 71.8 | 6.5 | 8.2 |
+| Shedding off | 73.6 | 0 | 0 |
+| No shared controller | 74.7 | 1.2 | 1.1 |
+| **Other leads must confirm the evidence** | 73.5 | 0.7 | 0.6 |
+
+What is still shed are the slow leads' own queries. The first cache of the states that a host has heard was direct-mapped. In 3 of 12 seeds two states evicted each other and circulated for ever, so it is now an exact set.
+
 ## What remains of K20
 
 Seed 21015 of the performance campaign has 15% on time, against 41% without shedding. A busy lead follows its mean delay while it sheds, but its baseline falls to a low percentile, so noise looks like a queue.

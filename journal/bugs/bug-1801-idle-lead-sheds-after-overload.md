@@ -1,6 +1,6 @@
 # K1801: After an overload, an idle lead refuses gathers for three timeouts of the departed job
 
-Status: open
+Status: fixed
 Severity: failed queries
 
 **Found by** the independent, model-run test of the data path.
@@ -9,6 +9,6 @@ Severity: failed queries
 
 **Cause** A refused gather gives the shedder no sample, so the last delay lasts until it expires.
 
-**What remains** Admit a probe query when there is no fresh sample. No fix has been tried.
+**Fix** A threshold binds a query only for three of that query's own timeouts after the last sample, and at least for 600 ms. If such a query then ends in time, the threshold ends.
 
-**Tests** `tests/reproductions/gather/idle_lead_sheds_after_overload.py`, which is expected to fail.
+**Tests** `SheddingTest.ThresholdOfLongTimeoutsEndsSoonerForShortOnes`, and `tests/reproductions/gather/idle_lead_sheds_after_overload.py`.

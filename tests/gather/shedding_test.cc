@@ -6,6 +6,7 @@
 #include <map>
 
 #include "sim/cluster.h"
+#include "wire/frames.h"
 
 namespace coflow {
 namespace {
@@ -327,6 +328,72 @@ TEST_F(SheddingTest, OverloadedLeadOfANoisyFleetShedsOnlyItsOwnGathers) {
   Run(0s, 6s);
   EXPECT_GT(hot.shed_count, 0.5 * hot.offered_count);
   for (const Load* load : loads) EXPECT_EQ(load->shed_count, 0);
+}
+
+// The lead cannot tell a queue before its own socket, as in a tunnel, from one at all of its hosts.
+TEST_F(SheddingTest, LeadBehindASlowPathShedsNoQueryOfAnother) {
+  options.store_kind = StoreKind::kTiming;
+  Start(/*host_count=*/64);
+  std::vector<HostId> hosts;
+  for (HostId host = 1; host < 64; ++host) {
+    service_times[host] = 1us;
+    hosts.push_back(host);
+  }
+  // The noise leaves most leads without a recent fast sample.
+  draw_unqueued_time = [count = 0]() mutable { return count++ % 7 * 5ms; };
+  const Load& slow = AddLoad({.rate = 50, .shards = hosts, .random_shard_count = 10});
+  const Load& other =
+      AddLoad({.rate = 60, .leads = hosts, .shards = hosts, .random_shard_count = 10});
+  const Load& stored = AddLoad(
+      {.rate = 20, .leads = hosts, .shards = hosts, .random_shard_count = 30, .is_stored = true});
+  Run(0s, 500ms);
+  cluster->GetFabric().SetImpairments(0, {.delay = 90ms});
+  Run(0s, 2s);
+  EXPECT_GT(slow.shed_count, 0);
+  EXPECT_EQ(other.complete_count, other.offered_count);
+  EXPECT_EQ(stored.shed_count, 0);
+}
+
+TEST_F(SheddingTest, ThresholdOfLongTimeoutsEndsSoonerForShortOnes) {
+  for (const HostId last_slow_host : {1, 3}) {
+    Start();
+    for (const HostId host : {1, 2, 3}) service_times[host] = host <= last_slow_host ? 5ms : 1us;
+    Load& batch = AddLoad({.rate = 20, .timeout = 5s});
+    Run(0s, 1s);
+    batch.rate = 500;
+    Run(30s, 3s);
+    EXPECT_GT(batch.shed_count, 0);
+    batch.rate = 0;
+    Run(0s, 3s);
+    const Load& load = AddLoad({.rate = 10, .timeout = 200ms});
+    Run(0s, 3s);
+    EXPECT_EQ(load.complete_count, load.offered_count);
+  }
+}
+
+TEST_F(SheddingTest, ThresholdEndsAlthoughSlowHostsPassItOn) {
+  Start();
+  for (const HostId host : {5, 6, 7}) service_times[host] = 1us;
+  for (const HostId host : {5, 6}) cluster->GetFabric().SetImpairments(host, {.delay = 400ms});
+  AddLoad({.rate = 100,
+           .leads = {1, 5, 6, 7},
+           .shards = {5, 6, 7},
+           .service = "report",
+           .timeout = 20s});
+  Load& load = AddLoad({.rate = 10 * kCapacity, .leads = {0, 4}, .shards = {1}});
+  Run(1s, 1s);
+  EXPECT_GT(load.shed_count, 0);
+  load.rate = 0;
+  Run(0s, 4s);
+  int threshold_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+      threshold_count += std::is_same_v<Message, ThresholdFrame>;
+    });
+    return true;
+  });
+  Run(0s, 1s);
+  EXPECT_EQ(threshold_count, 0);
 }
 
 TEST_F(SheddingTest, SlowLeadDoesNotBlameTheHostsThatItCalls) {

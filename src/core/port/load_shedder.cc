@@ -180,8 +180,9 @@ void LoadShedder::AppendStoredThresholds(const ThresholdScope& scope,
   LeadLoad load = service != nullptr ? MeasureLoad(scope.uid, *service) : LeadLoad{};
   if (!is_stored) load.baseline = controller.GetBaseline();
   // The clients apply these to any timeout.
-  const Duration timeout = std::max(
-      controller.GetTimeUnit(), stored != nullptr ? stored->controller.GetTimeout() : Duration{});
+  const Duration stored_timeout = stored != nullptr ? stored->controller.GetTimeout() : Duration{};
+  const Duration timeout =
+      std::min<Duration>(std::max(controller.GetTimeUnit(), stored_timeout), kBulkTimeout);
   const double threshold = controller.ComputeThreshold(services_.now, timeout, load) -
                            (is_stored ? 0 : std::log(kOverloadTuning.stored_flow_cost));
   if (threshold == kNoThreshold) return;
@@ -226,10 +227,15 @@ void LoadShedder::AddRemoteSample(ServiceId id, Service& service, const DelaySam
              (followed == nullptr || followed->HasQueue() || now < service.independence_expiry)) {
     service.independence_expiry = now + kOverloadTuning.fast_sample_lifetime;
   }
-  if (followed == nullptr) return;
-  OverloadController updated = *followed;
-  updated.AddSample(now, sample, load);
-  table_.Publish({id.first, id.second, HostRole::kLead}, updated);
+  const ThresholdScope scope{id.first, id.second, HostRole::kLead};
+  const OverloadController* shared =
+      followed != nullptr ? followed : table_.FindRemoteEvidence(scope);
+  if (shared == nullptr) return;
+  LeadLoad shared_load = load;
+  if (followed == nullptr) shared_load.running_count = 0;  // One lead's surge must not start it.
+  OverloadController updated = *shared;
+  updated.AddSample(now, sample, shared_load);
+  table_.Publish(scope, updated);
 }
 
 void LoadShedder::AddLeadSample(ServiceId id, Service& service, const DelaySample& sample,
@@ -244,13 +250,13 @@ void LoadShedder::AddLeadSample(ServiceId id, Service& service, const DelaySampl
   own.AddSample(now, sample, load);
   if (!was_shedding && !own.IsShedding(now)) return;
   table_.Publish({id.first, id.second, HostRole::kLead, services_.options.host}, own);
-  // Only a new threshold is shared, because a slow lead's own would soon be too low for the others.
+  // To a lead, a queue before its own socket looks like one at all of its hosts. So it shares only
+  // the evidence, and the samples of other leads start the threshold or refute it.
   const ThresholdScope shared_scope{id.first, id.second, HostRole::kLead};
-  const OverloadController* shared = table_.Find(shared_scope);
   if (!was_shedding &&
       (lead_time <= remote.delay || AreHostsLate(own, remote.delay, own.GetTimeout())) &&
-      (shared == nullptr || !shared->IsShedding(now))) {
-    table_.Publish(shared_scope, own);
+      !table_.IsCirculating(shared_scope)) {
+    table_.Publish(shared_scope, own.CopyEvidence());
   }
 }
 

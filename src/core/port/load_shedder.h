@@ -7,10 +7,10 @@
 //
 // A controller applies to one user and one service. The lead's controller gets only a delay that
 // most hosts of a query show, so it reacts if the lead or the whole service is late. Leads with few
-// queries also share one. A host that is later than that gets its own controller, which affects
-// only the queries that have no way around that host. That host starts it, or a lead that calls it
-// often. A controller whose queue is in the transport also applies to the user's stored coflows.
-// See journal/admission.md and journal/mixed-overload.md.
+// queries also share one, which no single lead can start. A host that is later than that gets its
+// own controller, which affects only the queries that have no way around that host. That host
+// starts it, or a lead that calls it often. A controller whose queue is in the transport also
+// applies to the user's stored coflows. See journal/admission.md and journal/mixed-overload.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -56,6 +56,13 @@ OverloadController OverloadController::CopyBaseline(const OverloadController& ot
   return controller;
 }
 
+OverloadController OverloadController::CopyEvidence() const {
+  OverloadController controller = *this;
+  controller.threshold_.reset();
+  controller.expired_share_ = 0;
+  return controller;
+}
+
 Duration OverloadController::GetTimeUnit() const {
   return std::max(timeout_, kOverloadTuning.min_time_unit);
 }
@@ -64,9 +71,9 @@ double OverloadController::ComputeQueueing(Duration delay) const {
   return ComputeQueueingShare(delay, baseline_, timeout_);
 }
 
-Time OverloadController::GetExpiry() const {
-  return update_time_ +
-         std::max(kOverloadTuning.min_lifetime, Scale(timeout_, kOverloadTuning.lifetime));
+Time OverloadController::GetExpiry(Duration timeout) const {
+  return update_time_ + std::max(kOverloadTuning.min_lifetime,
+                                 Scale(std::min(timeout_, timeout), kOverloadTuning.lifetime));
 }
 
 bool OverloadController::IsActive(Time now) const {
@@ -79,6 +86,10 @@ bool OverloadController::IsQueued(Duration delay) const {
 
 bool OverloadController::HasQueue() const {
   return ComputeQueueing(standing_delay_) > kOverloadTuning.target_queueing;
+}
+
+bool OverloadController::HasLongQueue() const {
+  return ComputeQueueing(standing_delay_) >= kOverloadTuning.start_queueing;
 }
 
 bool OverloadController::IsTransportQueue() const {
@@ -101,8 +112,9 @@ double OverloadController::ComputeThreshold(Time now, Duration timeout,
                                             const LeadLoad& load) const {
   // Queries with a short timeout expire without any queue, and show no more than that timeout. So
   // the threshold binds only the queries for which the longest delay so far would be a queue.
-  if (!IsShedding(now) || ComputeQueueingShare(peak_delay_, load.baseline, timeout) <=
-                              kOverloadTuning.target_queueing) {
+  if (!threshold_ || now > GetExpiry(timeout) ||
+      ComputeQueueingShare(peak_delay_, load.baseline, timeout) <=
+          kOverloadTuning.target_queueing) {
     return kNoThreshold;
   }
   const double gain =
@@ -126,7 +138,8 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
   const bool is_first_delay =
       baseline_ == Duration::zero() && !sample.has_expired && sample.delay > peak_delay_;
   if (timeout_ == Duration::zero() || is_first_delay) Initialize(now, sample);
-  if (is_first_delay || IsStale(now)) {
+  const Time expiry = sample.has_expired ? GetExpiry() : GetExpiry(sample.timeout);
+  if (is_first_delay || now > expiry) {
     threshold_.reset();
     baseline_ = std::max(baseline_,
                          std::min(sample.handler_time, Scale(sample.timeout, tuning.max_baseline)));
@@ -144,8 +157,7 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
         std::clamp(1.0 * *sample.transport_delay / (sample.delay - baseline_), 0.0, 1.0);
     transport_share_ += (share - transport_share_) * tuning.max_sample_weight;
   }
-  const bool is_overloaded =
-      sample.has_expired && ComputeQueueing(standing_delay_) >= tuning.start_queueing;
+  const bool is_overloaded = sample.has_expired && HasLongQueue();
   expired_share_ += ((is_overloaded ? 1 : 0) - expired_share_) * ComputeWeight(elapsed, 1);
   if (threshold_) {
     MoveThreshold(std::min(elapsed, 1.0), sample, load);

@@ -66,6 +66,9 @@ class OverloadController {
   // A controller for one host of the service that `other` controls.
   static OverloadController CopyBaseline(const OverloadController& other, Time now);
 
+  // The same queue without a threshold, which further samples must start.
+  [[nodiscard]] OverloadController CopyEvidence() const;
+
   void AddSample(Time now, const DelaySample& sample, const LeadLoad& load);
   // Continues from another lead's `state`, which dates from `update_time` on this host's clock.
   void SetState(const ControllerState& state, Time update_time);
@@ -77,6 +80,8 @@ class OverloadController {
   [[nodiscard]] bool IsQueued(Duration delay) const;
   // The standing delay exceeds the target.
   [[nodiscard]] bool HasQueue() const;
+  // The standing delay is long enough for expiries to start a threshold.
+  [[nodiscard]] bool HasLongQueue() const;
   // Its queue is not in the service or its caller; see DelaySample::transport_delay.
   [[nodiscard]] bool IsTransportQueue() const;
   [[nodiscard]] bool IsShedding(Time now) const { return threshold_ && !IsStale(now); }
@@ -86,8 +91,9 @@ class OverloadController {
   [[nodiscard]] bool IsSuspect(Time now) const {
     return expired_share_ > 0 && HasQueue() && now < update_time_ + GetTimeUnit();
   }
-  // Without another sample, its threshold and its evidence end at this time.
-  [[nodiscard]] Time GetExpiry() const;
+  // Without another sample, its threshold and its evidence end at this time. A `timeout` below the
+  // mean gives the earlier time at which they end for a query with that timeout.
+  [[nodiscard]] Time GetExpiry(Duration timeout = Duration::max()) const;
   [[nodiscard]] Time GetUpdateTime() const { return update_time_; }
   [[nodiscard]] Duration GetStandingDelay() const { return standing_delay_; }
   [[nodiscard]] Duration GetBaseline() const { return baseline_; }
