@@ -20,6 +20,19 @@ that applies a function (`median`, `apply`, `transform`, `shift`). A claim can b
   for any hash and after a `repartition` to fewer partitions, so it trusts a claim. A merge claims only what holds before and after lowering: nothing for a broadcast side, and no
   label that names a column of the other side. Its claims are tuples, which `assign` and `rename` update correctly. A query without coflow is planned as before.
 
+**Null keys** (K2021). An outer join on differently named keys leaves null keys in every partition, so its claim holds only for the others. Dropping that claim would shuffle every later group-by.
+Instead a group-by or a reduction that keeps nulls follows the claim back to its source, and ignores it if that is such a join.
+
+**Alignment** (K2020). Dask combines two frames of unknown divisions partition by partition, so `frame.value - transform` was right only if the group-by omitted its shuffle.
+
+| Option | Why not |
+|---|---|
+| Keep the claim in each node that loses it, such as a lowered `drop_duplicates` | An input without any claim is still misaligned, as is one whose nulls need the shuffle |
+| Shuffle both operands by their indexes, as `assign` does | Labels repeat after `read_parquet`, a merge or `reset_index`, and pandas then multiplies the rows |
+| **Shuffle the result back to its input's partitions** (`_transform.py`) | Chosen, and the only one built. It costs a shuffle of the result, and saves the two of an `assign` if the divisions are known |
+
+At first a blockwise node restored the divisions, and kept all of them when Dask moved a `loc` below it. A separate node for the origins made the planning of 8 chained transforms take 90 s instead of 17, since Dask visits every path.
+
 Divisions remain trusted, because Dask has no plan without them. Of the method's nodes only a merge has known ones, and only if pandas keeps the index (K1911).
 
 **Cost.** A merge shuffles a side that is already partitioned by its key. A group-by that omits its shuffle has Dask's own defects, as under P2P: a `split_out` above the input's

@@ -54,14 +54,13 @@ These come from reading the code, and have no test yet.
 
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 1,300 simulated schedules (U41).
 - `prune` once did not free the holding of a removed lead. It did in 240 simulated combinations; see [erasure-evidence.md](erasure-evidence.md).
-- Dask: `shuffle(keys).drop_duplicates(keys + [column])` and then a `transform` on `keys` was misaligned, also with 0.7.0. After an outer join on differently named keys, a group-by with `dropna=False` may split the null group.
+- Dask: after a right merge on the name of an index, a later P2P shuffle turns integer keys into floats (seeds 1126 and 1169 of the chains).
 - Dask: `.loc[a:b]` raised `KeyError` after an outer merge on an index's name. Planning 60 chained group-bys raised `RecursionError` before the fix of K1981.
 - The gRPC bridge gave four gathers the replies of the next version, when an upgrade followed a pause of the daemon. That was before the fix of K1985.
 - If the preferred replica of 12 shards is silent, all of them go to one other replica, as in K1871.
 - With a round trip of 60 ms and 15% loss, 37% of the coflows of 3 s missed, against none with 0.7.0. That was before the fix of K1971.
 - A nested gather by host that fails seems to bind `""` for its service. The alias of a version of over 55 characters is truncated.
 - The package's `postinst` starts a stopped daemon during an upgrade. `doctor` skips joiners while its directory loads.
-- The `shards` campaign exempts a later phase's nested use of the root's service, which hides K2002. It should exempt only the root's tier.
 
 ## The independent check
 

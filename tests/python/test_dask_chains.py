@@ -264,6 +264,97 @@ def test_transform_is_aligned_with_its_partitioned_input(step: str) -> None:
     assert sorted(actual) == sorted(subtract_sums(events))
 
 
+def list_values(frame: Any) -> list[str]:
+    return sorted(map(str, frame.astype("float64").to_numpy().tolist()))
+
+
+INPUT_STEPS: dict[str, Callable[[Any], Any]] = {
+    "known divisions": lambda frame: frame,
+    "unknown divisions": lambda frame: frame.clear_divisions(),
+    "repeated index": lambda frame: frame.reset_index(drop=True),
+    "single partition": lambda frame: frame.repartition(npartitions=1),
+    "drop_duplicates": lambda frame: frame.shuffle(["key"]).drop_duplicates(["key", "value"]),
+}
+
+
+@pytest.mark.usefixtures("dask_client")
+@pytest.mark.parametrize("step", INPUT_STEPS)
+def test_transform_is_aligned_with_an_input_that_it_shuffles(step: str) -> None:
+    """K2020."""
+
+    def list_results(frame: Any, **options: Any) -> list[Any]:
+        sums = frame.groupby(["key"]).value.transform("sum", **options)
+        table_options = {"meta": {"group": "int64", "value": "int64"}} if options else {}
+        table = frame.groupby("key").transform("max", **table_options)
+        return [
+            frame.value - sums,
+            frame.assign(sums=sums)[["value", "sums"]],
+            frame[frame.value * 8 > sums].value,
+            frame[["group", "value"]] - table,
+            frame.value - frame.value.groupby(frame.key % 2).transform("min", **options),
+        ]
+
+    events = create_events()
+    with coflow.dask.configure_shuffles():
+        frame = INPUT_STEPS[step](dask.dataframe.from_pandas(events, 4))
+        results = [rows.compute() for rows in list_results(frame, meta=("value", "int64"))]
+    assert list(map(list_values, results)) == list(map(list_values, list_results(events)))
+
+
+@pytest.mark.usefixtures("dask_client")
+@pytest.mark.parametrize("method", ["coflow", "tasks", "p2p"])
+def test_shift_and_fill_have_the_rows_and_the_order_of_pandas(method: str) -> None:
+    events = create_events()
+    events = events.assign(value=events.value.where(events.group > 0)).rename(columns={"group": 0})
+    with coflow.dask.configure_shuffles():
+        groups = dask.dataframe.from_pandas(events, 4).groupby("key")
+        shifted = groups.shift(meta=events.iloc[:0, 1:], shuffle_method=method).compute()
+        filled = groups.value.ffill(shuffle_method=method)
+        filled, selection = filled.compute(), filled.loc[20:40].compute()
+    pandas.testing.assert_series_equal(selection, filled.loc[20:40])
+    pandas.testing.assert_frame_equal(shifted, events.groupby("key").shift())
+    pandas.testing.assert_series_equal(filled, events.groupby("key").value.ffill())
+
+
+@pytest.mark.usefixtures("dask_client")
+def test_transform_keeps_the_rows_of_a_partition_with_only_null_keys() -> None:
+    events = create_events()
+    events = events.assign(key=events.key.where(events.key > 1))
+    with coflow.dask.configure_shuffles():
+        groups = dask.dataframe.from_pandas(events, 4).groupby("key").value
+        actual = groups.transform(lambda values: values.cumsum(), meta=("value", "f8")).compute()
+    pandas.testing.assert_series_equal(actual, events.groupby("key").value.cumsum())
+
+
+@pytest.mark.usefixtures("dask_client")
+@pytest.mark.parametrize("how", ["outer", "right"])
+@pytest.mark.parametrize("is_optimized", [False, True])
+def test_null_keys_of_a_join_form_one_group(how: str, is_optimized: bool) -> None:
+    """K2021."""
+
+    def list_results(frame: Any, is_dask: bool) -> list[Any]:
+        frame = frame.rename(columns={"left": "key"})
+        groups = frame.groupby(["key"], dropna=False).value
+        return [
+            groups.sum(**({"split_out": 4} if is_dask else {})),
+            groups.median(),
+            frame.value - groups.transform("sum", **({"meta": ("value", "f8")} if is_dask else {})),
+            frame.drop_duplicates(["key"]).key,
+            frame.key.value_counts(dropna=False, **({"split_out": 4} if is_dask else {})),
+        ]
+
+    left = pandas.DataFrame({"left": range(20)})
+    right = pandas.DataFrame({"right": range(10, 40), "value": range(30)})
+    options = {"left_on": ["left"], "right_on": ["right"], "how": how}
+    with coflow.dask.configure_shuffles():
+        frames = [dask.dataframe.from_pandas(table, 4) for table in (left, right)]
+        merged = frames[0].merge(frames[1], **options)
+        merged = merged.optimize(fuse=False) if is_optimized else merged
+        results = [rows.compute() for rows in list_results(merged, is_dask=True)]
+    expected = list_results(left.merge(right, **options), is_dask=False)
+    assert list(map(list_values, results)) == list(map(list_values, expected))
+
+
 @pytest.mark.usefixtures("dask_client")
 def test_shift_after_shuffle_has_the_sorted_order() -> None:
     events = create_events()
