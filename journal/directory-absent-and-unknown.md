@@ -55,4 +55,4 @@ A host fills its own entry from its previous record, and a load copies the entri
 **Costs.** The shards of a process that ends while its daemon is down, or with its joiner, can be `unavailable` for 30 s before they are `not_found`. No record has the registrations without ids,
 so a host that may have restarted answers `unavailable` for every service that it lacks in its first second.
 
-**Limits.** If all hosts restart together, no record survives, and a process that renews over 3 s late is `not_found` meanwhile. So is one that renews over 30 s late, or a service without ids that is over 1 s late.
+**Limits.** If all hosts restart together, no record survives, and a process that renews over 3 s late is `not_found` meanwhile (K2022). So is one that renews over 30 s late, or a service without ids that is over 1 s late.

@@ -12,6 +12,6 @@ Severity: other
 A retired version that such a joiner served is affected likewise.
 
 **Fix.** A lost record loses the shards, in the same version, of a live host that has gained shards since the suspicion, at that host's next change. After 10 min, any live replica counts.
-A replica that ran beside the lost one does not count earlier, since the lost one may only be cut off.
+A replica that ran beside the lost one does not count earlier, since the lost one may only be cut off: the lead has the same inputs in both cases, and `kNotFound` would then be wrong.
 
 **Tests.** `AbsenceTest.ShardOfALostHostIsAbsentOnceItsReplacementGivesItUp`. Script: `operations/replaced_joiner_makes_retired_shard_unavailable`.

@@ -189,6 +189,19 @@ TEST_F(AbsenceTest, KnownBugShardThatACutOffHostTakesOnIsAbsent) {
   ExpectCompleteGather(GetMachine(0), {20});
 }
 
+// K2022, which is open too.
+TEST_F(AbsenceTest, KnownBugShardOfALateProcessIsAbsentAfterAllHostsRestart) {
+  Start({.listed_count = 2});
+  GetMachine(1).Submit(ServeRequest{AddressedNetwork::kService, {.shard_ids = {20}}});
+  network->RunFor(5s);
+  for (Machine& machine : network->machines) machine.Kill();
+  for (Machine& machine : network->machines) machine.StartListed();
+  network->RunFor(2s);
+  ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable);
+  network->RunFor(2s);
+  EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable), "errors");
+}
+
 // K1955. The listed hosts have no data directories.
 TEST_F(AbsenceTest, ShardOfAJoinerIsUnavailableAfterAllListedHostsRestart) {
   Start({.listed_count = 2}, 1);
