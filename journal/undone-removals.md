@@ -17,10 +17,13 @@ It compared the watermarks, but stores its own 5 s late, so an intact disk looke
 | The deputy keeps the facts of the last seconds | Keeps its facts | Detected, but those facts are never freed |
 | **The witnesses keep the last version that the owner has synced** | Keeps its facts | Detected, if it lacks a release |
 
-Each WitnessWrite has that *synced version*, and a witness stores it with its watermark. It is at least the version of every fact that the owner has erased. A disk has it if its watermark does, or one of its facts of that epoch.
+Each WitnessWrite has that *synced version*, and a witness stores it with its watermark. It is at least the version of every fact that the owner has synced and then erased. A disk has it if its watermark does, or one of its facts of that epoch.
 An absent field means the watermark, which is the rule of 0.7.0. So no capability is needed, and a replica or a coordinator of that release only makes the owner more cautious.
 
 After a `Release`, the owner sends the version to one witness at once, at most every 200 ms. Without that, an idle host would wait for its next heartbeat. Sending it to all three cost three times as many datagrams.
+
+The first version of this rule had two mistakes. It reported versions that a full disk had not got (K2058). And it kept the facts of the running coflows that the owner leads, although a receiver can accept a success that only the
+witnesses had (K2055). So a lead still forgets those, unless its disk has every change. Likewise, a success that a receiver had not synced is lost with its witnesses' facts, and the flows then need `allow_unknown_status`.
 
 What remains is a host that stops just after a release, before any witness keeps that version, is removed for `copy_retention`, and is rolled back without a declaration to just before the release.
 No host can tell that from a power loss before the release's sync. It is a case of [U8](undetectable-rollbacks.md), with the deputy's erasure as the second fault.
@@ -32,5 +35,9 @@ Now the state decides. While the lead is listed and the coflow can outlast a sil
 
 A job's release that no manifest entry can record ends this state for good (K1990b). Two alternatives were rejected. An error would fail the `Release` of a task's flows for the coflow's whole timeout after a permanent removal.
 A released entry without bytes would let the coflow complete without that flow.
+
+Its record lasts while the coflow can run. The first version marked it only with `is_lead_lost`, and so let it expire early (K2056).
+
+`UndoneRemovalTest` draws orders of removals, undos, restarts, a disk loss and calls. It found K2011, K2056 and K2057 in its first 4,000 seeds.
 
 A removed host misses announcements, and its own cluster file does not show that. But a deputy replaces it meanwhile, so it queries its leads after each further election (K1991).

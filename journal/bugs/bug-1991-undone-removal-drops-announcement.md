@@ -19,4 +19,4 @@ and that host, whose own file never changed, asks only at the deadline (`SentCof
 
 **Cost** The lead and the receivers keep such an announcement for a removed host, as they do for a silent one.
 
-**Tests** `RevokedReportTest.ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheUndo`, `ReceiverGetsTheMissAfterARemovalBeyondCopyRetention`, `history/undone_removal_of_sender_hangs_send`, `history/undone_removal_of_receiver_hides_miss`.
+**Tests** `RevokedReportTest.ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheUndo`, `SenderGetsTheMissAfterARemovalBeyondCopyRetention`, `history/undone_removal_of_sender_hangs_send`, `history/undone_removal_of_receiver_hides_miss`.

@@ -173,6 +173,8 @@ struct ReceiverFact {
   // With `is_released`: no job has released the holding. It was never sealed, and has expired.
   bool has_expired_unsealed = false;
   EarlyDelivery early_delivery = EarlyDelivery::kNone;
+  // A release has set outcome.is_lead_lost, and not the lead. So the coflow may still run.
+  bool is_abandoned = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -182,7 +184,7 @@ struct ReceiverFact {
       if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
       return is_set;
     };
-    const bool has_early_delivery = early_delivery != EarlyDelivery::kNone;
+    const bool has_early_delivery = early_delivery != EarlyDelivery::kNone || is_abandoned;
     const bool has_sequence = has_expired_unsealed || has_early_delivery;
     const bool has_suffix = quarantine != Quarantine::kNone || has_sequence;
     if (is_present(is_moved || assigned_flow_count > 0 || has_suffix)) codec(is_moved);
@@ -192,6 +194,7 @@ struct ReceiverFact {
     if (is_present(has_sequence)) codec(legacy_sequence);
     if (is_present(has_sequence)) codec(has_expired_unsealed);
     if (is_present(has_early_delivery)) codec(early_delivery);
+    if (is_present(is_abandoned)) codec(is_abandoned);
     codec.Require(ValidateSpec(spec).has_value() &&
                   quarantine <= Quarantine::kUnconfirmedDirectory &&
                   early_delivery <= EarlyDelivery::kUnlisted);

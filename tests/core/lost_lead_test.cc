@@ -132,6 +132,26 @@ TEST_F(LostLeadTest, WitnessesKeepTheSuccessUntilEveryReceiverHasIt) {
   EXPECT_EQ(GetHost(2).GetMetrics().witness_facts, 0U);
 }
 
+// K2055. The lead's disk has the running coflow, and only its witnesses have had the success.
+TEST_F(LostLeadTest, SuccessDoesNotBecomeAMissAfterAnUndoneRemovalOfTheLead) {
+  Start({.host_count = 8, .node = {.retry_period = 2s, .copy_retention = 10s}});
+  coflow = Create(0, {.timeout = 3s, .flows = {{0, receiver, 5}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  GetHost(0).GetDisk().SetOptions({.sync_latency = 1h});
+  Send(coflow, coflow.flows[0], kFlowSize);
+  cluster->RunFor(1s);
+  GetHost(0).LosePower();
+  GetHost(0).GetDisk().SetOptions({});
+  cluster->SetMembers({0}, /*is_member=*/false);
+  ASSERT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
+  ASSERT_EQ(GetError(GetHost(receiver).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(60s);
+  cluster->SetMembers({0}, /*is_member=*/true);
+  ASSERT_TRUE(GetHost(0).Start());
+  EXPECT_EQ(GetError(GetHost(0).Submit(WatchRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(LostLeadTest, DrainedLeadLeavesItsWitnessesNoSuccessToKeep) {
   coflow = Launch(0, {.timeout = 30s, .flows = {{0, receiver, 1}}}, kFlowSize);
   ExpectOnTime(coflow);

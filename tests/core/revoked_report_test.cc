@@ -437,18 +437,21 @@ TEST_F(RevokedReportTest, ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheU
 }
 
 // K1991. The lead drops its announcement after copy_retention.
-TEST_F(RevokedReportTest, ReceiverGetsTheMissAfterARemovalBeyondCopyRetention) {
+TEST_F(RevokedReportTest, SenderGetsTheMissAfterARemovalBeyondCopyRetention) {
   Start({.host_count = 8, .node = {.copy_retention = 10s}});
   StoreFirstOfTwoFlows({.timeout = 600s});
-  const Log read = GetHost(kReceiver).Submit(ReadRequest{coflow.spec});
-  cluster->RunFor(2s);
-  cluster->GetFabric().Partition({kReceiver});
-  cluster->SetMembers({kReceiver}, /*is_member=*/false);
+  // After this outage the sender watches the lead, and no longer queries it.
+  cluster->GetFabric().Partition({kSender});
+  cluster->RunFor(20s);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(20s);
+  cluster->GetFabric().Partition({kSender});
+  cluster->SetMembers({kSender}, /*is_member=*/false);
   ASSERT_EQ(GetError(GetHost(kLead).Submit(CancelRequest{coflow.spec})), std::nullopt);
   cluster->RunFor(40s);
-  cluster->SetMembers({kReceiver}, /*is_member=*/true);
+  cluster->SetMembers({kSender}, /*is_member=*/true);
   cluster->GetFabric().HealPartitions();
-  EXPECT_TRUE(cluster->RunUntil([&] { return read->GetLast<FlowData>() != nullptr; }, 30s));
+  EXPECT_TRUE(cluster->RunUntilFinished(*coflow.sends[0], 30s));
 }
 
 // K1990b.
@@ -476,6 +479,49 @@ TEST_F(RevokedReportTest, FlowThatIsReleasedBeforeItArrivesIsNotDeliveredAfterAn
       EXPECT_THAT(ReadVerified(coflow, kReceiver, 100), testing::Not(testing::Contains(1)));
     }
   }
+}
+
+// K2056. The lead stays cut off until the receiver has restarted and its holding has expired.
+TEST_F(RevokedReportTest, RecordOfAReleaseDuringARemovalLastsWhileTheCoflowCanRun) {
+  for (const bool finish_late : {false, true}) {
+    for (const bool releases_all : {false, true}) {
+      SCOPED_TRACE(fmt::format("finish_late {}, releases_all {}", finish_late, releases_all));
+      SetUp();
+      StoreFirstOfTwoFlows({.timeout = finish_late ? 500ms : 600s, .finish_late = finish_late});
+      cluster->GetFabric().Partition({kLead});
+      cluster->RunFor(2s);
+      Restart(kReceiver);
+      RemoveLeadAt(kReceiver, 6s);
+      for (const FlowId id : {1, 0}) {
+        ReleaseRequest release{coflow.spec};
+        if (!releases_all) release.flow_ids = {id};
+        ASSERT_EQ(GetError(GetHost(kReceiver).Submit(release)), std::nullopt);
+      }
+      UndoRemoval();
+      Restart(kReceiver);
+      cluster->RunFor(200s);
+      cluster->GetFabric().HealPartitions();
+      cluster->RunFor(5s);
+      SendFlow(0, 100);
+      EXPECT_NE(GetError(SendFlow(1, 100)), std::nullopt);
+      EXPECT_THAT(ReadVerified(coflow, kReceiver, 100), IsEmpty());
+    }
+  }
+}
+
+// K2057.
+TEST_F(RevokedReportTest, ReleaseOfAFlowFailsIfTheLeadIsRemovedBeforeItsListArrives) {
+  cluster->GetFabric().Partition({kLead});
+  OpenCoflow();
+  const Log release = GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec, {0}});
+  cluster->RunFor(500ms);
+  RemoveLeadAt(kReceiver, 6s);
+  EXPECT_EQ(GetError(release), ErrorCode::kOutcomeUnknown);
+  UndoRemoval();
+  cluster->GetFabric().HealPartitions();
+  SendFlow(0);
+  ASSERT_EQ(GetError(SendFlow(1)), std::nullopt);
+  EXPECT_EQ(GetError(GetHost(kReceiver).Submit(ReleaseRequest{coflow.spec, {0}})), std::nullopt);
 }
 
 // K1993.

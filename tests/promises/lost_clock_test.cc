@@ -29,6 +29,24 @@ TEST_F(LostClockTest, LeadWaitsForTheOnlyWitnessThatHasNotRebooted) {
   EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
 }
 
+// K2011. The lead records the deadline again while it has no session with any witness.
+TEST_F(LostClockTest, LeadThatRebootsDuringAPartitionKeepsTheDeadline) {
+  Start({.host_count = 6});
+  Coflow coflow = Create(0, {.timeout = 1h, .flows = {{0, 4, 5}}});
+  Open(coflow);
+  cluster->RunFor(100ms);
+  cluster->GetFabric().Partition({0});
+  cluster->RunFor(20s);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(6s);
+  cluster->GetFabric().Partition({0});
+  cluster->RunFor(40s);
+  RebootHosts({0});
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
+}
+
 TEST_F(LostClockTest, LostDeadlineIsNotReported) {
   for (const bool finish_late : {false, true}) {
     StartCluster(6);

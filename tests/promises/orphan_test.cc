@@ -618,6 +618,30 @@ TEST_F(OrphanTest, ReceiverWithAnIntactDiskKeepsItsManifestsAfterAnUndoneRemoval
   }
 }
 
+// K2058. The receiver erases a fact that its disk never got, or catches up without a watermark.
+TEST_F(OrphanTest, ReceiverThatCouldNotWriteKeepsItsManifestsAfterAnUndoneRemoval) {
+  for (const bool restarts : {false, true}) {
+    SCOPED_TRACE(restarts);
+    StartWithOptions({.retry_period = 2s, .copy_retention = 10s});
+    const Coflow coflow = StoreFlows(1, kFlowBytes);
+    Coflow missed = Create(4, {.timeout = 20s, .flows = {{0, 0, sender}}});
+    Open(missed);
+    cluster->RunFor(7s);
+    if (restarts) {
+      Restart(0);
+      GetHost(0).GetFileSystem().FailAfterOperations(0);
+    } else {
+      GetHost(0).GetDisk().SetOptions({.sync_latency = 1h});
+    }
+    cluster->RunFor(60s);
+    GetHost(0).LosePower();
+    GetHost(0).GetDisk().SetOptions({});
+    RemoveReceiverTemporarily();
+    StartHosts({0});
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
 TEST_F(OrphanTest, RollbackDuringAnUndoneRemovalUndoesNoRelease) {
   for (const Duration run_time : {1ms, 4000ms, 30'000ms}) {
     SCOPED_TRACE(run_time.count());

@@ -141,10 +141,10 @@ void FactLog::EraseFacts(CoflowKey key, FactKind kind) {
     const auto fact = facts.find({key, kind, 0});
     const Store& store = log_.GetStore();
     if (fact != facts.end() && fact->second.log_sequence <= store.GetDurableSequence() &&
-        !store.GetWriteError() && !IsOfOtherHistory(fact->second.version)) {
-      table_.StoreWatermark(fact->second.version);
+        !IsOfOtherHistory(fact->second.version)) {
+      table_.AdvanceSyncedVersion(fact->second.version);
+      if (!store.GetWriteError()) table_.StoreWatermark(fact->second.version);
     }
-    if (fact != facts.end()) AdvanceSyncedVersion(fact->second.version);
     ApplyChange(id, nullptr);
   }
 }
@@ -374,10 +374,22 @@ FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& sourc
 void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
   if (erased_version.epoch == 0 || erased_version <= table_.GetWatermark()) return;
   has_history_ = true;
-  if (merged_watermark_ >= erased_version && HasRestoredVersion(merged_synced_version_)) return;
+  const bool is_current =
+      merged_watermark_ >= erased_version && HasRestoredVersion(merged_synced_version_);
+  if (is_current && HasRestoredVersion(erased_version)) return;
+  // A receiver can accept a success that only the lead's witnesses had, so even a current table may
+  // lack the end of a running coflow.
+  const auto may_lack_ending = [&](const FactId& id) {
+    if (id.kind != FactKind::kLead) return false;
+    const FactId first_id{id.key, id.kind, 0};
+    const auto fact = ReadFact<LeadFact>(first_id);
+    return !fact || (!fact->outcome.IsFinal(fact->spec) &&
+                     table_.GetCurrentValue(first_id).version <= erased_version);
+  };
   std::vector<FactId> ids;
   for (const auto& [id, entry] : table_.GetFacts()) {
-    if (entry.version <= erased_version && !IsClaimed(id)) ids.push_back(id);
+    if (entry.version <= erased_version && !IsClaimed(id) && (!is_current || may_lack_ending(id)))
+      ids.push_back(id);
   }
   for (const FactId& id : ids) table_.ApplyChange(id, {}, nullptr);
   differing_ids_.insert(ids.begin(), ids.end());
@@ -480,7 +492,8 @@ void FactLog::AdvanceCatchUp() {
     log_.WaitUntilDurable(0s, [this] { HandleProgress(); });
     return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
   }
-  if (has_earlier_facts) AdvanceSyncedVersion(watermark);
+  if (table_.GetWatermark() >= watermark && store.GetDurableSequence() >= rewritten_log_sequence_)
+    AdvanceSyncedVersion(watermark);
   SetState(state_, CatchUpState::kCaughtUp);
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
   if (NeedsHeartbeats(table_, group_.GetWitnessSet())) SyncWitnesses();

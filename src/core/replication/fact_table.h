@@ -69,7 +69,7 @@ class FactTable {
   // Appends a record with `watermark` now. The changes up to it must be durable.
   void StoreWatermark(FactVersion watermark);
   // The owner's disk has a fact or a watermark of at least this version, unless it was rolled back.
-  // It is no lower than the version of any fact that the owner has erased from this replica.
+  // It is no lower than the version of any fact that the owner has synced and then erased.
   [[nodiscard]] FactVersion GetSyncedVersion() const { return synced_version_; }
   // The log gets it with the next watermark.
   void AdvanceSyncedVersion(FactVersion version);

@@ -183,13 +183,14 @@ bool Inventory::SealHolding(Holding& holding) {
   return true;
 }
 
-void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
+void Inventory::RecordOutcome(Holding& holding, Outcome outcome) {
+  outcome.is_lead_lost |= holding.is_abandoned && !outcome.IsFinal(holding.spec);
   COFLOW_CHECK(holding.state != HoldingState::kRestored);
   if (outcome.IsMoved(services_.options.host)) MarkMoved(holding.key);
   if (holding.outcome.IsFinal(holding.spec) || holding.outcome == outcome) return;
   // The retention of such a holding has not started while the coflow could run.
   if (holding.IsClosedWithoutLead() && (outcome.IsFinal(holding.spec) || outcome.is_lead_lost)) {
-    const Time last_run_time = holding.spec.finish_late ? kNever : holding.deadline;
+    const Time last_run_time = holding.spec.finish_late ? kNever : holding.BoundDeadline();
     holding.end_time = std::max(holding.end_time, std::min(services_.now, last_run_time));
   }
   holding.outcome = outcome;
@@ -291,9 +292,8 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
   // No entry can record that release, so the holding must not be resumed. As after the release of
   // the whole holding, the coflow misses if it still runs.
   if (has_absent_flow && holding.IsClosedWithoutLead() && CanOutlastSilence(holding.spec)) {
-    Outcome outcome = holding.outcome;
-    outcome.is_lead_lost = true;
-    RecordOutcome(holding, outcome);
+    holding.is_abandoned = true;
+    RecordOutcome(holding, holding.outcome);
   }
   NoteChange(holding.key);
 }
@@ -331,9 +331,14 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
     if (std::exchange(holding.has_expired_unsealed, false)) WriteFact(holding);
     return;
   }
+  const bool was_closed = holding.IsClosedWithoutLead();
   if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
-  holding.outcome.is_lead_lost |=
-      !holding.outcome.IsFinal(spec) && services_.options.membership->IsRemoved(spec.lead);
+  if (!holding.outcome.IsFinal(spec)) {
+    holding.is_abandoned |=
+        !outcome.is_lead_lost && services_.options.membership->IsRemoved(spec.lead);
+    holding.outcome.is_lead_lost |= holding.is_abandoned;
+    if (was_closed || holding.is_abandoned) holding.deadline = holding.BoundDeadline();
+  }
   holding.is_moved |= outcome.IsMoved(services_.options.host);
   const bool can_share_receipts = services_.now < GetLatestSharedReleaseTime(holding);
   holding.release_time = services_.now;
@@ -434,11 +439,12 @@ void Inventory::WriteFact(const Holding& holding) {
   // The next incarnation reads the removal of the lead from its own cluster file.
   Outcome outcome = holding.outcome;
   if (holding.state == HoldingState::kSealed && !outcome.is_lead_lost) outcome.is_unknown = false;
-  facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
-                   ReceiverFact{holding.spec, outcome, holding.digest, holding.was_sealed,
-                                holding.state == HoldingState::kReleased, std::move(end_time),
-                                holding.is_moved, holding.assigned_flow_count, holding.quarantine,
-                                holding.has_expired_unsealed, holding.early_delivery});
+  facts_.WriteFact(
+      {holding.key, FactKind::kReceiver, 0},
+      ReceiverFact{holding.spec, outcome, holding.digest, holding.was_sealed,
+                   holding.state == HoldingState::kReleased, std::move(end_time), holding.is_moved,
+                   holding.assigned_flow_count, holding.quarantine, holding.has_expired_unsealed,
+                   holding.early_delivery, holding.is_abandoned});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {
@@ -454,11 +460,7 @@ void Inventory::ScheduleExpiry(Holding& holding) {
   if ((holding.state == HoldingState::kSealed && !holding.outcome.is_lead_lost) ||
       (holding.IsClosedWithoutLead() &&
        (options.membership->IsRemoved(spec.lead) || CanOutlastSilence(spec)))) {
-    // Only a flow list sets the deadline.
-    const Time deadline = holding.open_count > 0 || holding.was_sealed
-                              ? holding.deadline
-                              : std::max(holding.deadline, holding.end_time + spec.timeout);
-    start_time = std::max(start_time, deadline + overrun);
+    start_time = std::max(start_time, holding.BoundDeadline() + overrun);
   }
   Duration retention = spec.retention;
   if (holding.state == HoldingState::kReleased) {
@@ -467,7 +469,8 @@ void Inventory::ScheduleExpiry(Holding& holding) {
       holding.trim_timer.SetIfEarlier(RoundUpToSecond(services_.now + options.retry_period));
     // While the coflow can run, its list would open a new holding.
     if (!holding.outcome.IsFinal(spec) && !holding.is_moved &&
-        (!holding.outcome.is_lead_lost || options.membership->IsRemoved(spec.lead))) {
+        (!holding.outcome.is_lead_lost || holding.is_abandoned ||
+         options.membership->IsRemoved(spec.lead))) {
       retention += overrun;
     }
   } else if (holding.state == HoldingState::kExpiring && holding.CountListedFlows() == 0 &&

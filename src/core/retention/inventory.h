@@ -47,6 +47,10 @@ struct Holding {
            !is_orphaned &&
            (state == HoldingState::kSealed || (state == HoldingState::kExpiring && !was_sealed));
   }
+  // No earlier than the coflow's deadline. Only a flow list sets `deadline`.
+  [[nodiscard]] Time BoundDeadline() const {
+    return open_count > 0 || was_sealed ? deadline : std::max(deadline, end_time + spec.timeout);
+  }
   // Whether a flow list can still follow a Read, and remove absent flows from the manifest.
   [[nodiscard]] bool CanOpenAfterRead() const {
     return !spec.recomputable &&
@@ -119,6 +123,7 @@ struct Holding {
   bool is_moved = false;                                  // As ReceiverFact::is_moved.
   uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
   bool has_expired_unsealed = false;                      // As in ReceiverFact.
+  bool is_abandoned = false;                              // As in ReceiverFact.
   uint32_t open_count = 0;                                // Each opening can reorder the manifest.
   uint32_t revocation_count = 0;  // See HostState. The lead remembers it longer than a view does.
   // The loss of this disk would undo the release, and the flows would then need their copies.
@@ -200,7 +205,7 @@ class Inventory {
   // Writes a slice of the facts that seal the manifest. Returns true after the last.
   bool SealHolding(Holding& holding);
   // `outcome` is final, or the lead does not know it.
-  void RecordOutcome(Holding& holding, const Outcome& outcome);
+  void RecordOutcome(Holding& holding, Outcome outcome);
   // Undoes the record of an unknown outcome, and revokes the report, because no repair has
   // maintained it; see Holding::IsClosedWithoutLead.
   void ResumeHolding(Holding& holding);

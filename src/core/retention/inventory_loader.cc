@@ -209,6 +209,7 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   holding->outcome = fact->outcome;
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;
+  holding->is_abandoned = fact->is_abandoned;
   holding->has_expired_unsealed = fact->has_expired_unsealed;
   // A conversion through other hosts' clocks could end the retention early.
   const NodeServices& services = inventory_.services_;

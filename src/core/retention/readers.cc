@@ -241,8 +241,13 @@ std::optional<Result<>> Readers::ConfirmTable(RequestHandle handle, Operation& o
 std::optional<Error> Readers::CheckReleasedFlows(const Operation& operation,
                                                  const Holding* holding) const {
   const CoflowView& view = *operation.view;
-  if (!view.spec.finish_late || view.GetState() == ViewState::kFinished ||
-      view.IsMoved(services_.options.host) || operation.next_index > 0 ||
+  const Outcome outcome = view.GetOutcome();
+  // A view also finishes if its lead is removed, which can be undone.
+  const bool can_run =
+      view.GetState() == ViewState::kFinished
+          ? CanOutlastSilence(view.spec) && !outcome.IsFinal(view.spec) && !outcome.is_lead_lost
+          : view.spec.finish_late;
+  if (!can_run || view.IsMoved(services_.options.host) || operation.next_index > 0 ||
       (holding != nullptr && holding->HasOutcome())) {
     return std::nullopt;
   }

@@ -53,11 +53,8 @@ const Holding* Receiver::FindClosedHolding(CoflowKey key) const {
 void Receiver::RefuseReleasedCoflow(const Holding& holding) {
   const CoflowSpec& spec = holding.spec;
   const bool can_run = spec.finish_late || (IsBulk(spec) && !holding.was_sealed);
-  // See Inventory::ReleaseFlows.
-  const bool is_abandoned =
-      holding.state == HoldingState::kExpiring && holding.outcome.is_lead_lost;
-  if ((holding.state == HoldingState::kReleased || is_abandoned) && can_run && !holding.is_moved &&
-      !holding.outcome.IsFinal(spec)) {
+  if ((holding.state == HoldingState::kReleased || holding.is_abandoned) && can_run &&
+      !holding.is_moved && !holding.outcome.IsFinal(spec)) {
     layers_.transmitter.Post(
         spec.lead,
         ReportFrame{holding.key, {.failure = MissReason::kRefused}, {{spec, services_.now}}});

@@ -62,20 +62,25 @@ Time DeadlineRecord::CorrectDeadline(Time deadline) {
 std::vector<ClockTime> DeadlineRecord::ExportDeadline(Time deadline) {
   // The next incarnation may have no clock with which to correct `deadline`.
   std::vector<ClockTime> times = facts_.ExportTime(GetEarliestDeadline(deadline));
-  exported_clock_ids_.clear();
   for (ClockTime& time : times) {
-    exported_clock_ids_.push_back(time.clock_id);
     const auto restored = std::ranges::find(restored_times_, time.clock_id, &ClockTime::clock_id);
     if (restored == restored_times_.end() || time.clock_id == services_.options.clock_id) continue;
     // Each conversion errs on the early side, so a value is not converted there and back.
     time.time = reading_time_ == kNever ? std::max(time.time, restored->time) : restored->time;
   }
-  return times;
+  // A witness without a session yields no value, so its earlier one stays. The first is the lead's.
+  const std::vector<ClockTime>& earlier =
+      exported_times_.empty() ? restored_times_ : exported_times_;
+  for (size_t index = 1; index < earlier.size() && times.size() <= kWitnessCount; ++index) {
+    if (std::ranges::count(times, earlier[index].clock_id, &ClockTime::clock_id) == 0)
+      times.push_back(earlier[index]);
+  }
+  return exported_times_ = std::move(times);
 }
 
 bool DeadlineRecord::LacksClock() const {
   return std::ranges::any_of(facts_.ExportTime(services_.now), [&](const ClockTime& time) {
-    return std::ranges::count(exported_clock_ids_, time.clock_id) == 0;
+    return std::ranges::count(exported_times_, time.clock_id, &ClockTime::clock_id) == 0;
   });
 }
 

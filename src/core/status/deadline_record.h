@@ -44,7 +44,7 @@ class DeadlineRecord {
   const NodeServices& services_;
   const FactLog& facts_;
   std::vector<ClockTime> restored_times_;
-  std::vector<uint64_t> exported_clock_ids_;
+  std::vector<ClockTime> exported_times_;
   std::vector<Reading> first_readings_;
   Time reading_time_ = kNever;  // kNever unless the witnesses' clocks define the deadline.
   double max_drift_rate_ = kClockRateTolerance;

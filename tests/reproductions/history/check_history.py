@@ -94,6 +94,7 @@ class Checker:
         settings = self.events["settings"][0]["settings"]
         self.retry_period = parse_seconds(settings, "retry_period", 60)
         self.missed_retention = parse_seconds(settings, "missed_retention", 10)
+        self.copy_retention = parse_seconds(settings, "copy_retention", 3600)
         self.removal_times = {e["host"]: e["time"] for e in self.events["host_removed"]}
         self.orphans = {tuple(flow) for e in self.events["orphans"] for flow in e["flows"]}
         self.final_time = min(
@@ -755,7 +756,9 @@ class CoflowChecker:
                     irrevocably_released |= flow_ids
         retention = self.options["retention"]
         if not self.success and not retention:
-            retention = max(checker.missed_retention, self.options["timeout"])
+            retention = max(
+                checker.missed_retention, min(self.options["timeout"], checker.copy_retention)
+            )
         earliest_end_time = self.last_send_time if self.success else self.creation.start_time
         is_pruned = any(
             e["host"] == call.host and e["time"] < call.end_time for e in checker.events["prune"]
