@@ -13,14 +13,6 @@ MessageReceiver::MessageReceiver(InboundGroup& group, FlowId flow_id, uint64_t s
 PayloadRef MessageReceiver::TakeVerifiedMessage() {
   PayloadRef message = transfer_.TakeChunk();
   COFLOW_CHECK(transfer_.IsReceived() && message != nullptr);
-  if (message->GetSize() < transfer_.GetSize()) {
-    auto whole = MemoryPayload::Allocate(transfer_.GetSize());
-    std::byte* end = whole->GetMutableBytes().data();
-    for (; message != nullptr; message = transfer_.TakeChunk()) {
-      end = CopyBytes(message->GetResidentBytes(), end);
-    }
-    message = std::move(whole);
-  }
   return ComputeChecksum(message->GetResidentBytes()) == checksum_ ? message : nullptr;
 }
 

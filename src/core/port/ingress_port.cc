@@ -41,31 +41,37 @@ bool IngressPort::HasRecentForeground() const {
   return services_.now < foreground_time_ + kPortTuning.ingress.foreground_memory;
 }
 
+uint64_t IngressPort::GetExcessSize() const {
+  const NodeOptions& options = services_.options;
+  const uint64_t buffer_size = std::min(options.port_buffer_bytes, options.socket_buffer_bytes);
+  return std::max(GetMinWindowSize(),
+                  static_cast<uint64_t>(buffer_size * options.transport.window_buffer_share));
+}
+
 IngressPort::Limits IngressPort::ComputeLimits() const {
   const NodeOptions& options = services_.options;
   constexpr uint64_t kReferenceBytes = 1 << 20;
   const auto get_bytes = [rate = kReferenceBytes /
                                  static_cast<double>(GetByteTime(kReferenceBytes).count())](
                              Duration time) { return static_cast<uint64_t>(time.count() * rate); };
-  const uint64_t minimum = 2 * (options.mtu + kFramingBytes);
+  const uint64_t minimum = GetMinWindowSize();
   const uint64_t buffer_size = std::min(options.port_buffer_bytes, options.socket_buffer_bytes);
-  const uint64_t excess_size =
-      std::max(minimum, static_cast<uint64_t>(buffer_size * options.transport.window_buffer_share));
+  const uint64_t excess_size = GetExcessSize();
   // Everything granted can end up in the socket while the daemon is descheduled.
   const uint64_t socket_size = std::max(minimum, options.socket_buffer_bytes * 3 / 4);
   const uint64_t wake_up_size =
       get_bytes(std::min(services_.GetWakeUpAllowance(), kPortTuning.ingress.max_queue_time));
   const bool is_shared = HasRecentForeground();
+  // One sender cannot outrun this port, so only the socket bounds its window.
+  const uint64_t sole_queue_size = std::min(socket_size, std::max(excess_size, 2 * wake_up_size));
+  const uint64_t sole_window_size =
+      std::min(socket_size, sole_queue_size + get_bytes(GetRtt().GetUpperBound()));
   if (const std::vector<Demand*>& demands = planner_.GetDemands(); demands.size() == 1) {
-    // One sender cannot outrun this port, so only the socket bounds its window.
     const auto& demand = static_cast<const IngressDemand&>(*demands.front());
     const std::optional<HostId> sender = demand.GetSoleSender();
     if (sender && !(is_shared && IsBackground(demand.GetServiceClass())) &&
         services_.GetLinkMbps(*sender) <= services_.GetLinkMbps(options.host)) {
-      const uint64_t size = std::min(socket_size, std::max(excess_size, 2 * wake_up_size));
-      const uint64_t window_size =
-          std::min(socket_size, size + get_bytes(GetRtt().GetUpperBound()));
-      return {size, window_size, window_size, window_size};
+      return {sole_queue_size, sole_window_size, sole_window_size, sole_window_size};
     }
   }
   const uint64_t path_size = get_bytes(GetRtt().GetBase());
@@ -75,11 +81,13 @@ IngressPort::Limits IngressPort::ComputeLimits() const {
   const uint64_t queue_size = std::min(
       std::max<uint64_t>(wake_up_size, kPortTuning.ingress.min_queue_datagrams * options.mtu),
       burst_size);
+  const uint64_t stream_size = std::min(sole_window_size, socket_size - window_size);
   return {.queue_size = queue_size,
           .flow_size = std::min(path_size + queue_size, window_size),
           .window_size = window_size,
           .background_window_size =
-              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size};
+              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size,
+          .stream_size = wake_up_size > buffer_size && stream_size > window_size ? stream_size : 0};
 }
 
 Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
@@ -156,6 +164,12 @@ void IngressPort::Poll() {
   if (planner_.GetDemands().empty()) return bulk_rtt_.reset();
   if (services_.now < grant_resume_time_) return pacer_timer_.Set(grant_resume_time_);
   limits_ = ComputeLimits();
+  // A stalled sender can resume at any time, so no other flow streams until it has long been
+  // silent.
+  if (stream_ != nullptr &&
+      services_.GetReadTime() > stream_time_ + kPortTuning.ingress.stream_timeout_count *
+                                                   GetRtt().GetRetransmissionTimeout())
+    stream_ = nullptr;
   if (planner_.HasQueryCredit() && !ServeClass(ServiceClass::kDeadline)) return;
   for (const ServiceClass service_class :
        {ServiceClass::kProtected, ServiceClass::kDeadline, ServiceClass::kDemoted,
@@ -230,15 +244,18 @@ void IngressPort::Uncharge(WindowCharge& charge, uint64_t size) {
   window_size += charge.GetCountedSize();
 }
 
-bool IngressPort::CheckPacerRoom(Duration time, ServiceClass service_class) {
-  const Duration short_queue_time = GetByteTime(limits_.queue_size * 3 / 4);
+bool IngressPort::CheckPacerRoom(Duration time, ServiceClass service_class, bool is_stream) {
+  // A stream's further bytes queue at its sender. They can arrive later than the pacer expects, so
+  // the other flows leave half of the queue to them.
+  const Time idle_time =
+      port_idle_time_ - (is_stream ? GetByteTime(limits_.stream_size - limits_.flow_size) : 0s);
+  const uint64_t queue_size = limits_.queue_size / (stream_ != nullptr && !is_stream ? 2 : 1);
+  const Duration short_queue_time = GetByteTime(queue_size * 3 / 4);
   const Time grant_time =
-      port_idle_time_ + time -
-      (IsBackground(service_class) ? short_queue_time : GetByteTime(limits_.queue_size));
-  if (std::min(grant_time, port_idle_time_) <= services_.now) return true;
+      idle_time + time - (IsBackground(service_class) ? short_queue_time : GetByteTime(queue_size));
+  if (std::min(grant_time, idle_time) <= services_.now) return true;
   // Waking for a quarter of the queue at a time lets grants share wake-ups.
-  pacer_timer_.Set(
-      std::max(std::min(grant_time, port_idle_time_), port_idle_time_ - short_queue_time));
+  pacer_timer_.Set(std::max(std::min(grant_time, idle_time), idle_time - short_queue_time));
   return false;
 }
 
@@ -252,21 +269,49 @@ void IngressPort::ChargePacer(Duration time, ServiceClass service_class) {
 
 bool IngressPort::TryCharge(WindowCharge& charge, HostId sender, uint64_t size,
                             ServiceClass service_class) {
-  const bool is_background = IsBackground(service_class);
-  const uint64_t used_size =
-      foreground_size_ +
-      (is_background ? background_size_ : std::min(background_size_, limits_.window_size / 3));
   const uint64_t window_size = limits_.GetWindowSize(service_class);
   const double rate_share = 1.0 * capacity_.GetPacingTime({window_size, 0}) /
                             ComputeWireTime(window_size, services_.GetLinkMbps(sender));
-  WindowCharge new_charge{charge.size + size, is_background};
+  WindowCharge new_charge{charge.size + size, IsBackground(service_class)};
   if (rate_share < 1)
     new_charge.max_counted_size = 1 + static_cast<uint64_t>(rate_share * window_size);
+  return TryIncreaseCharge(charge, new_charge, service_class, /*is_stream=*/false);
+}
+
+// A stream delays other demands by its whole window, so only the most urgent one has it. A faster
+// sender, or a slower path, would queue that window in the network.
+bool IngressPort::CanStream(const IngressDemand& demand, const WindowCharge& charge,
+                            HostId sender) const {
+  return limits_.stream_size > 0 && (stream_ == nullptr || stream_ == &charge) &&
+         planner_.GetDemands().front() == &demand &&
+         services_.GetLinkMbps(sender) == services_.GetLinkMbps(services_.options.host) &&
+         !capacity_.GetPathMbps() && fabric_.GetOverloadLevel() == 0;
+}
+
+bool IngressPort::TryChargeStream(WindowCharge& charge, uint64_t size, ServiceClass service_class) {
+  // The first bytes arrive at once, beside those that other flows were granted.
+  if (stream_ == nullptr && !CheckPacerRoom(GetByteTime(limits_.queue_size / 2), service_class))
+    return false;
+  const WindowCharge new_charge{charge.size + size, IsBackground(service_class),
+                                GetCountedStreamSize()};
+  if (!TryIncreaseCharge(charge, new_charge, service_class, /*is_stream=*/true)) return false;
+  stream_ = &charge;
+  stream_time_ = services_.now;
+  return true;
+}
+
+bool IngressPort::TryIncreaseCharge(WindowCharge& charge, const WindowCharge& new_charge,
+                                    ServiceClass service_class, bool is_stream) {
+  const bool is_background = new_charge.is_background;
+  const uint64_t used_size =
+      foreground_size_ +
+      (is_background ? background_size_ : std::min(background_size_, limits_.window_size / 3));
+  const uint64_t size = new_charge.size - charge.size;
   const uint64_t added_size =
       new_charge.GetCountedSize() - std::min(new_charge.GetCountedSize(), charge.GetCountedSize());
-  if (used_size > 0 && used_size + added_size > window_size) return false;
+  if (used_size > 0 && used_size + added_size > limits_.GetWindowSize(service_class)) return false;
   const Duration time = GetPayloadTime(size);
-  if (!CheckPacerRoom(time, service_class)) return false;
+  if (!CheckPacerRoom(time, service_class, is_stream)) return false;
   ChargePacer(time, service_class);
   granted_bytes_ += size;
   Uncharge(charge);

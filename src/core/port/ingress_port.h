@@ -6,6 +6,11 @@
 // A window bounds granted bytes by the bandwidth-delay product plus part of the port buffer, in
 // case delayed senders respond together. A sender that does not respond in time gives its share of
 // the window to the next one.
+//
+// A daemon that wakes up less often than the buffer drains cannot fill its port within those
+// limits. But one sender cannot outrun the port. So one flow at a time may then *stream*: most of
+// its bytes do not count against the window, and the pacer releases them early. See
+// journal/large-replies.md.
 #pragma once
 
 #include "core/port/port_planner.h"
@@ -52,6 +57,8 @@ class IngressPort {
     uint64_t flow_size;   // The most that one flow may have outstanding.
     uint64_t window_size;
     uint64_t background_window_size;
+    // The most that the streaming flow may have outstanding, or 0 if no flow may stream.
+    uint64_t stream_size = 0;
   };
 
   IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters);
@@ -65,6 +72,18 @@ class IngressPort {
   // Charges a grant of `size` bytes to the pacer and the window. Returns false if either has no
   // room; a later Poll then serves the demand again. Only for use in GrantNext.
   bool TryCharge(WindowCharge& charge, HostId sender, uint64_t size, ServiceClass service_class);
+  // Whether the flow of `charge`, which belongs to `demand`, may stream.
+  [[nodiscard]] bool CanStream(const IngressDemand& demand, const WindowCharge& charge,
+                               HostId sender) const;
+  // The counterpart of TryCharge for such a flow.
+  bool TryChargeStream(WindowCharge& charge, uint64_t size, ServiceClass service_class);
+  // Call when the flow of `charge` has fewer bytes outstanding, and with 0 before `charge` is
+  // destroyed.
+  void UpdateStream(const WindowCharge& charge, uint64_t outstanding_size) {
+    if (stream_ != &charge) return;
+    stream_time_ = services_.now;
+    if (outstanding_size <= GetCountedStreamSize()) stream_ = nullptr;
+  }
   // `size` new bytes arrived from `sender`.
   void NoteArrival(WindowCharge& charge, HostId sender, uint64_t size);
   // The charged bytes are no longer expected soon.
@@ -107,7 +126,10 @@ class IngressPort {
   // After this time without data, the sender of the bytes in `charge` counts as stalled.
   [[nodiscard]] Duration GetStallTimeout(const WindowCharge& charge) const;
   [[nodiscard]] const RttEstimator& GetRtt() const { return bulk_rtt_ ? *bulk_rtt_ : rtt_; }
-  [[nodiscard]] uint64_t GetChargedSize() const { return foreground_size_ + background_size_; }
+  [[nodiscard]] uint64_t GetChargedSize() const {
+    return foreground_size_ + background_size_ +
+           (stream_ != nullptr ? stream_->size - stream_->GetCountedSize() : 0);
+  }
   [[nodiscard]] PortWork GetReservedWork() const { return reserved_work_; }
   SocketPacer& GetSocketPacer() { return socket_pacer_; }
   PortCapacity& GetCapacity() { return capacity_; }
@@ -117,10 +139,20 @@ class IngressPort {
   [[nodiscard]] Duration GetPacingTime(PortWork work) const;
   [[nodiscard]] Duration GetByteTime(uint64_t wire_bytes) const;
   [[nodiscard]] Duration GetPayloadTime(uint64_t size) const;
+  [[nodiscard]] uint64_t GetMinWindowSize() const {
+    return 2 * (services_.options.mtu + kFramingBytes);
+  }
+  // The bytes by which the window exceeds the path, unless the daemon wakes up late.
+  [[nodiscard]] uint64_t GetExcessSize() const;
+  // The bytes of a stream that count against the window.
+  [[nodiscard]] uint64_t GetCountedStreamSize() const { return GetExcessSize() / 2; }
   [[nodiscard]] Limits ComputeLimits() const;
   void UpdatePacer();
   // Returns false, and schedules a Poll, unless the pacer has room for `time`.
-  bool CheckPacerRoom(Duration time, ServiceClass service_class);
+  bool CheckPacerRoom(Duration time, ServiceClass service_class, bool is_stream = false);
+  // Replaces `charge` with the larger `new_charge`, if the pacer and the window have room.
+  bool TryIncreaseCharge(WindowCharge& charge, const WindowCharge& new_charge,
+                         ServiceClass service_class, bool is_stream);
   void AddReservation(PortWork work);
   void ChargePacer(Duration time, ServiceClass service_class);
   void Uncharge(WindowCharge& charge, uint64_t size);
@@ -149,6 +181,8 @@ class IngressPort {
   Time foreground_time_ = Time::min();
   uint64_t foreground_size_ = 0;
   uint64_t background_size_ = 0;
+  const WindowCharge* stream_ = nullptr;  // That of the streaming flow.
+  Time stream_time_;                      // Of its last grant or bytes.
   PortWork reserved_work_;
   // What has arrived since the last Poll, and the grants and reservations that it has ended.
   PortWork arrived_work_;

@@ -162,6 +162,8 @@ struct PortTuning {
     // it has been faster, or saturated. A burst may fill this share of the socket.
     double initial_read_mbps = 12'000;
     double burst_socket_share = 0.6;
+    // A silent flow stops streaming after this many retransmission timeouts.
+    int stream_timeout_count = 2;
     // Lower queues share the port buffer, so they get less of it for this long after deadline
     // traffic.
     Duration foreground_memory = 100ms;

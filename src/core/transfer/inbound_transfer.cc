@@ -20,7 +20,7 @@ InboundTransfer::InboundTransfer(InboundGroup& group, FlowId flow_id, uint64_t s
     : group_(group),
       flow_id_(flow_id),
       size_(size),
-      reassembly_(size, allocated_bytes_),
+      reassembly_(size, allocated_bytes_, group.buffers_.keeps_whole_flows),
       retry_(group.ports_.GetPeers(), [this] { HandleTimeout(); }) {
   group_.AddAnnouncedFlow(size);
   UpdateRemainingWork();
@@ -69,10 +69,7 @@ void InboundTransfer::SetProbe(Probe probe) {
   probe_ = probe;
 }
 
-uint64_t InboundTransfer::GetReservationSize() const {
-  return group_.buffers_.keeps_whole_flows || size_ <= kMaxLoggedFlowBytes ? size_
-                                                                           : kBlobChunkBytes;
-}
+uint64_t InboundTransfer::GetReservationSize() const { return reassembly_.GetChunkSize(); }
 
 void InboundTransfer::SetReservation(bool has_reservation) {
   if (std::exchange(has_reservation_, has_reservation) == has_reservation) return;
@@ -111,6 +108,7 @@ void InboundTransfer::StopAwaiting() {
 void InboundTransfer::Detach() {
   if (IsReceived()) return;
   StopAwaiting();
+  GetPort().UpdateStream(charge_, /*outstanding_size=*/0);
   Dequeue();
   SetReservation(false);
   ChangeState(InboundTransferState::kDetached);
@@ -172,11 +170,13 @@ void InboundTransfer::Enqueue() {
   const CoflowSpec& spec = group_.GetSpec();
   const bool is_random =
       !has_had_turn_ && (!group_.IsScheduled() || IsBulk(spec) || HasSeveralReceivers(spec));
+  const int64_t position =
+      is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence;
+  // A stream keeps its turn, so flows end one by one, and each is consumed while the next arrives.
   const int64_t flow_order = group_.ports_.GetPolicy().ComputeFlowOrder(
       {.remaining_size = size_ - GetReceivedSize(),
        .sequence = sequence,
-       .default_flow_order =
-           is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence});
+       .default_flow_order = has_streamed_ ? INT64_MIN + 1 : position});
   queue_ = has_reservation_ ? &group_.started_queue_ : &group_.unstarted_queue_;
   queue_key_ = {flow_order, sequence};
   queue_->emplace(queue_key_, this);
@@ -219,6 +219,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   services.metrics.payload_bytes_received += new_size;
   group_.buffers_.drain.NoteReceived(new_size);
   GetPort().NoteArrival(charge_, sender_, new_size);
+  GetPort().UpdateStream(charge_, GetOutstandingSize());
   if (sample_ && GetReceivedSize() > sample_->offset) {
     // A longer wait in the socket was a pause of this host, and is no part of the path.
     if (services.socket_delay < kMaxSampledSocketDelay)
@@ -271,6 +272,13 @@ InboundTransfer::LostRanges InboundTransfer::FindLostRanges(uint64_t max_size) c
   return ranges;
 }
 
+bool InboundTransfer::CanStream(ServiceClass service_class) const {
+  const IngressPort& port = GetPort();
+  return group_.buffers_.keeps_whole_flows && !IsBackground(service_class) && !resend_range_ &&
+         (has_streamed_ || size_ - granted_size_ > port.GetLimits().window_size) &&
+         port.CanStream(group_, charge_, sender_);
+}
+
 bool InboundTransfer::Grant(ServiceClass service_class) {
   IngressPort& port = GetPort();
   const Time now = GetServices().now;
@@ -278,12 +286,16 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
   const auto round_to_datagrams = [&](uint64_t size) {
     return std::max(capacity, size / capacity * capacity);
   };
+  const IngressPort::Limits& limits = port.GetLimits();
+  const bool is_stream = CanStream(service_class);
   const uint64_t flow_limit =
-      std::max(2 * capacity, group_.ComputeFlowLimit(remaining_work_, service_class));
-  const uint64_t quantum =
-      round_to_datagrams(std::min({flow_limit, port.GetLimits().queue_size / 2,
-                                   port.GetLimits().GetWindowSize(service_class) / 2,
-                                   group_.ports_.GetPolicy().GetMaxTurnDatagrams() * capacity}));
+      is_stream ? limits.stream_size
+                : std::max(2 * capacity, group_.ComputeFlowLimit(remaining_work_, service_class));
+  const uint64_t max_grant_size =
+      is_stream ? limits.stream_size / 4
+                : std::min(limits.queue_size, limits.GetWindowSize(service_class)) / 2;
+  const uint64_t quantum = round_to_datagrams(std::min(
+      {flow_limit, max_grant_size, group_.ports_.GetPolicy().GetMaxTurnDatagrams() * capacity}));
   const uint64_t outstanding_size = GetOutstandingSize();
   const bool is_resend = resend_range_.has_value();
   const uint64_t new_size =
@@ -303,7 +315,10 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
       (IsBackground(service_class)
            ? IsBulk(group_.GetSpec())
            : outstanding_size == 0 || !HasSeveralReceivers(group_.GetSpec()));
-  if (!port.TryCharge(charge_, sender_, size, service_class)) return false;
+  const bool has_room = is_stream ? port.TryChargeStream(charge_, size, service_class)
+                                  : port.TryCharge(charge_, sender_, size, service_class);
+  if (!has_room) return false;
+  if (!is_resend) has_streamed_ = is_stream;
   Dequeue();
   has_had_turn_ = true;
   SetReservation(!group_.buffers_.is_reserved_by_owner &&

@@ -48,7 +48,7 @@ class InboundTransfer {
   // Start. It then checks for a stall at once.
   void AcceptPrefix(Bytes bytes, Time data_time);
   // The next bytes in order, or null until they are complete. A flow of 1 to kMaxLoggedFlowBytes
-  // bytes is one chunk.
+  // bytes is one chunk, and with ReceiveBuffers::keeps_whole_flows so is a larger one.
   PayloadRef TakeChunk();
 
   [[nodiscard]] InboundTransferState GetState() const { return state_; }
@@ -80,6 +80,7 @@ class InboundTransfer {
   [[nodiscard]] LostRanges FindLostRanges(uint64_t max_size) const;
   // A query lacks bytes before others that have arrived, so it should not wait for a timeout.
   [[nodiscard]] bool HasUrgentGap() const;
+  [[nodiscard]] bool CanStream(ServiceClass service_class) const;
   void UpdateRemainingWork();
   void ChangeState(InboundTransferState state);
   void SetProbe(Probe probe);
@@ -106,6 +107,7 @@ class InboundTransfer {
   InboundTransferState state_ = InboundTransferState::kDetached;
   Probe probe_ = Probe::kNone;
   bool has_had_turn_ = false;
+  bool has_streamed_ = false;  // In its last turn; see IngressPort.
   bool has_reservation_ = false;
   bool is_over_quota_ = false;  // See ReceiveBuffers::over_quota_transfers.
 

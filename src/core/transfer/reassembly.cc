@@ -4,9 +4,9 @@
 
 namespace coflow {
 
-Reassembly::Reassembly(uint64_t size, uint64_t& allocated_bytes)
+Reassembly::Reassembly(uint64_t size, uint64_t& allocated_bytes, bool is_one_chunk)
     : size_(size),
-      chunk_size_(size <= kMaxLoggedFlowBytes ? size : kBlobChunkBytes),
+      chunk_size_(is_one_chunk || size <= kMaxLoggedFlowBytes ? size : kBlobChunkBytes),
       allocated_bytes_(allocated_bytes) {}
 
 void Reassembly::Reset(uint64_t prefix_size) {

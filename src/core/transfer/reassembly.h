@@ -12,8 +12,9 @@ inline constexpr uint64_t kBlobChunkBytes = 256 << 10;
 // Collects the bytes of one flow, in any order, into chunks that leave in order.
 class Reassembly {
  public:
-  // `allocated_bytes` is a total that this object keeps up to date; it must outlive it.
-  Reassembly(uint64_t size, uint64_t& allocated_bytes);
+  // `allocated_bytes` is a total that this object keeps up to date; it must outlive it. With
+  // `is_one_chunk`, a flow above kMaxLoggedFlowBytes is not divided either.
+  Reassembly(uint64_t size, uint64_t& allocated_bytes, bool is_one_chunk = false);
   Reassembly(const Reassembly&) = delete;
   Reassembly& operator=(const Reassembly&) = delete;
   ~Reassembly() { Reset(0); }
@@ -28,11 +29,12 @@ class Reassembly {
 
   [[nodiscard]] const RangeSet& GetRanges() const { return ranges_; }
   [[nodiscard]] uint64_t GetReceivedSize() const { return received_size_; }
+  [[nodiscard]] uint64_t GetChunkSize() const { return chunk_size_; }
   [[nodiscard]] uint64_t GetTakenSize() const { return taken_size_; }
   [[nodiscard]] bool HasBuffers() const { return !chunks_.empty(); }
 
  private:
-  // Makes the one chunk of a logged flow hold at least `size` bytes.
+  // Makes the one chunk of a flow hold at least `size` bytes.
   void GrowOnlyChunk(uint64_t size);
 
   uint64_t size_;
