@@ -24,6 +24,8 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Choosing replicas, moving calls and hedging](replica-choice.md)
 - [When a gather's requests leave, and what they grant](gather-requests.md)
 - [Bounding the replies that can collide](reply-window.md)
+- [A large gather after small ones](large-samples.md)
+- [Replies of several megabytes](large-replies.md)
 - [When a lead asks a shard again](gather-retries.md)
 - [Budgets for retries, and evidence of a loss](recovery-budgets.md)
 - [The shared table of outliers](outlier-table.md)

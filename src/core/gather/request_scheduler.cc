@@ -196,6 +196,7 @@ void RequestScheduler::SendFirstRequests() {
   if (size.IsStable() ? share >= size.Get()
                       : share >= kGatherTuning.requests.min_unknown_size_margin * size.Get() &&
                             max_share >= kGatherTuning.requests.grant_factor * size.Get()) {
+    if (TryRequestLargeSample(room, share)) return;
     initial_grant_size_ = max_share;
     const uint32_t granted_size = std::max(initial_grant_size_, ComputeGrantSize());
     if (IsSizeKnown() || socket_room >= port_room)
@@ -204,12 +205,43 @@ void RequestScheduler::SendFirstRequests() {
     const PortWork work = ComputeReplyWork(services_, std::min<double>(share, size.Get(2)));
     return GrantShards(order_.size(), {granted_size}, work, ingress_.Reserve(work * order_.size()));
   }
-  if (IsSizeKnown()) return;
+  // A reply that exceeds the port's window needs further grants anyway. Those would precede the
+  // next request, and the port would then idle while its handler runs.
+  if (IsSizeKnown() && size.Get() <= ingress_.GetLimits().window_size) return;
   const uint32_t granted_size = std::min(
       initial_grant_size_,
       DivideBudget(std::max<double>(room, ingress_.GetLimits().queue_size), GetSampleSize()));
   const PortWork work = ComputeReplyWork(services_, granted_size);
   GrantShards(GetSampleSize(), {granted_size}, work, ingress_.Reserve(work * GetSampleSize()));
+}
+
+// If a gather is much larger than the usual one, equal shares of the window leave most replies to a
+// second grant each, which costs the lead more than all requests did. So the window goes to fewer
+// requests, whose replies tell the size while the network still spreads the others. A long path
+// overcommits the window instead. See journal/large-samples.md.
+bool RequestScheduler::TryRequestLargeSample(double window_room, uint32_t share) {
+  const LogAverage& size = history_.GetReplySize();
+  const Duration rtt =
+      std::max(ingress_.GetRtt().GetBase(), history_.GetArrivalDelay().GetBound(-2));
+  if (size.IsStable() || share >= 2 * size.GetUpperBound() ||
+      rtt >= kGatherTuning.requests.min_overcommit_rtt) {
+    return false;
+  }
+  const Duration sample_time =
+      rtt + history_.GetHandlerTime().GetMean() + 2 * services_.timer_lateness;
+  if (sample_time > ComputeNetworkSpread() || ConvertToBytes(sample_time) > window_room)
+    return false;
+  const auto granted_size = static_cast<uint32_t>(
+      std::min<double>(2 * size.GetUpperBound(), DivideBudget(window_room / 2, GetSampleSize())));
+  const auto fitting_count =
+      static_cast<size_t>(window_room / ComputeReplyWork(services_, granted_size).wire_bytes);
+  const size_t group_size = writer_.GetRelayGroupSize();
+  const size_t count = std::max<size_t>(fitting_count / group_size * group_size, GetSampleSize());
+  if (count >= order_.size()) return false;
+  GrantImmediately(count, granted_size);
+  sample_wait_end_ = ComputeWaitEnd();
+  initial_grant_size_ = share;  // In case the sample is late.
+  return true;
 }
 
 void RequestScheduler::RequestSampleOnContendedPort(double window_room) {

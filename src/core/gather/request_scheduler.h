@@ -6,6 +6,8 @@
 // out.
 //
 // 1. If all replies fit in the window, all requests leave at once. Otherwise only a sample does.
+//    If they only fit unless they are unusually large, and a sample takes little time, the sample
+//    is as large as the window allows.
 // 2. The other requests are held, and leave at the port's rate in the gather's time slots, so that
 //    each is the only grant that its reply needs.
 // 3. If the window stays full, they grant at most one datagram. A larger reply then announces
@@ -119,6 +121,8 @@ class RequestScheduler {
   // The payload of each of `reply_count` replies that share `wire_bytes`.
   [[nodiscard]] uint32_t DivideBudget(double wire_bytes, size_t reply_count) const;
 
+  // Returns false unless a sample is worth its time. `share` is what the window has for each reply.
+  bool TryRequestLargeSample(double window_room, uint32_t share);
   void RequestSampleOnContendedPort(double window_room);
   // Sends `count` requests without waiting for a time slot.
   void GrantImmediately(size_t count, uint32_t granted_size);

@@ -38,6 +38,10 @@ class LogAverage {
   [[nodiscard]] double Get(double deviation_count = 0) const {
     return std::exp(mean_ + deviation_count * deviation_);
   }
+  // A value that few samples exceed. The deviation of the first samples is often too low.
+  [[nodiscard]] double GetUpperBound() const {
+    return Get(2) * std::exp(2.0 / std::max(sample_count_, 1));
+  }
   [[nodiscard]] bool IsStable() const;
 
  private:
