@@ -13,16 +13,18 @@ void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
   if (wait_sequence_ != 0) limiter_.Remove(*this);
   peer_ = peer;
   urgency_ = urgency;
+  min_interval_ = {};
   attempt_count_ = 0;
   is_retransmission_ = false;
   timer_.Set(limiter_.services_.now + delay);
 }
 
-void Retry::AwaitAnswer(HostId peer, Duration timeout, Urgency urgency) {
+void Retry::AwaitAnswer(HostId peer, Duration timeout, Urgency urgency, Duration min_interval) {
   const bool is_urgent = limiter_.services_.now < urgency.end;
   Duration delay = timeout + limiter_.GetLagAllowance(peer, is_urgent);
   if (is_urgent) delay = std::max(timeout, std::min(delay, kMaxUrgentTimeout));
   Start(peer, delay, urgency);
+  min_interval_ = min_interval;
   is_retransmission_ = true;
 }
 
@@ -53,8 +55,12 @@ void Retry::RunAttempt() {
   NodeServices& services = limiter_.services_;
   attempt_count_ = std::min(attempt_count_ + 1, 100);
   is_retransmission_ = true;
-  timer_.Set(services.now +
-             limiter_.DrawBackoff(peer_, services.now < urgency_.end, attempt_count_));
+  Duration backoff = limiter_.DrawBackoff(peer_, services.now < urgency_.end, attempt_count_);
+  if (min_interval_ > 0s) {
+    min_interval_ = std::min(2 * min_interval_, kMaxBackgroundBackoff);
+    backoff = std::max(backoff, services.AddJitter(min_interval_));
+  }
+  timer_.Set(services.now + backoff);
   const auto callback = callback_;  // It may destroy this object.
   callback();
 }

@@ -13,6 +13,8 @@ class RetryLimiter;
 inline constexpr Duration kMaxUrgentBackoff = 100ms;
 // ...and an answer that is held for kMaxSharingDelay is awaited for at most this long.
 inline constexpr Duration kMaxUrgentTimeout = kMaxUrgentBackoff * 3 / 2;
+// The limit for any other retransmission to a peer that responds.
+inline constexpr Duration kMaxBackgroundBackoff = 1s;
 
 // Until `end`, a retransmission precedes others, and silence delays it only as far as P3 allows.
 // Thousands of hosts can wait for one peer, so `end` must be near unless the frame has a demotion.
@@ -44,7 +46,8 @@ class Retry {
   // The first call comes after exactly `delay`.
   void Start(HostId peer, Duration delay, Urgency urgency);
   // The first call is already a retransmission: an answer of a healthy peer takes up to `timeout`.
-  void AwaitAnswer(HostId peer, Duration timeout, Urgency urgency);
+  // The later calls are about `min_interval` apart at least, which doubles with each.
+  void AwaitAnswer(HostId peer, Duration timeout, Urgency urgency, Duration min_interval = {});
   void Stop();
   [[nodiscard]] Urgency GetUrgency() const { return urgency_; }
   [[nodiscard]] bool IsRunning() const { return timer_.IsSet() || wait_sequence_ != 0; }
@@ -62,6 +65,7 @@ class Retry {
   std::function<void()> callback_;
   Timer timer_;
   Urgency urgency_ = Urgency::kBackground;
+  Duration min_interval_{};
   uint64_t wait_sequence_ = 0;  // Nonzero while it waits in the limiter.
   HostId peer_ = 0;
   uint8_t attempt_count_ = 0;

@@ -10,7 +10,6 @@ constexpr int kPingsBeforeSilence = 2;
 // The limit of an urgent backoff, unless the peer lags or is far.
 constexpr Duration kUrgentBackoff = 40ms;
 constexpr Duration kMinBackgroundBackoff = 40ms;
-constexpr Duration kMaxBackgroundBackoff = 1s;
 // A host that waits for many peers sends them about 10 Pings a second in all, but asks each
 // at least this often.
 constexpr Duration kPingIntervalPerPeer = 100ms;

@@ -12,6 +12,7 @@ namespace {
 // A search starts after a silence of this many timeouts. They include the peer's recent lag, since
 // probes would only slow an overloaded peer further.
 constexpr int kTimeoutsBeforeSearch = 4;
+constexpr int kSearchRoundsPerFleetInterval = 16;
 // A port is left once the candidates have delivered this many more probes than it has. Random loss
 // makes the counts drift apart, so the margin grows with them, up to twice as much.
 constexpr int kMinProbeDeficit = 3;
@@ -88,7 +89,10 @@ void SourcePortSelector::RunSearchRound(HostId peer, Test& test) {
   if (!TryStartRound(peer, is_repeated)) return;
   if (!is_repeated && ++test.unanswered_count < kMaxUnansweredRoundCount &&
       peers_.GetBootId(peer) != 0) {
-    test.timer.Set(services_.now + GetSearchDelay(peer) * (1 << (test.unanswered_count - 1)));
+    // The first round finds most paths. The others would mostly reach a slow host, from every host.
+    const Duration delay =
+        std::max(GetSearchDelay(peer), peers_.GetFleetInterval() / kSearchRoundsPerFleetInterval);
+    test.timer.Set(services_.now + delay * (1 << (test.unanswered_count - 1)));
   }
   test.round = test.round % kMinTestRoundCount + 1;
   SendProbes(peer, test, test.round);

@@ -11,8 +11,15 @@ void ReceiptSender::HandleChange(Holding& holding) {
       (holding.spec.recomputable && reported_state > HoldingState::kSealed)) {
     return;
   }
-  Pass& pass = passes_.try_emplace(holding.key, *this, holding.key).first->second;
-  pass.next_index = 0;
+  const auto [entry, is_new] = passes_.try_emplace(holding.key, *this, holding.key);
+  Pass& pass = entry->second;
+  // The Receipts of a short coflow's miss have already freed the copies.
+  if (reported_state != HoldingState::kExpiring || !holding.outcome.IsFailure(holding.spec) ||
+      IsBulk(holding.spec)) {
+    pass.next_index = 0;
+  } else if (is_new) {
+    pass.next_index = holding.manifest->GetFlows().size();
+  }
   // A job usually releases a coflow right after its success, and one Receipt then reports both.
   Time time = services_.now;
   if (state == HoldingState::kRetained && !holding.spec.recomputable) {

@@ -391,17 +391,29 @@ Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t grante
     flow.needs_confirmation = !spec.recomputable && !frame.is_copied;
     flow.is_unscheduled = granted_size == flow.GetSize();
     const HostId receiver = flow.GetReceiver();
-    const Timing& timing = sender_.timing_;
     flow.receiver_boot_id = sender_.ports_.GetPeers().GetBootId(receiver);
-    flow.retry.AwaitAnswer(
-        receiver,
-        timing.GetAcknowledgementDelay(spec, receiver) + 2 * timing.GetRetransmissionTimeout(),
-        GetUrgency(spec, deadline_));
+    AwaitAcknowledgement(flow);
     if (spec.lead == services_.options.host) sender_.lead_.PrepareOffer(GetKey(), receiver);
   } else {
     frame.spec = spec;
   }
   return sender_.ports_.GetTransmitter().EncodeFrame(frame);
+}
+
+// The late acknowledgements of a wide coflow are mostly those of slow hosts.
+void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
+  const Timing& timing = sender_.timing_;
+  const Duration timeout = timing.GetAcknowledgementDelay(spec, flow.GetReceiver()) +
+                           2 * timing.GetRetransmissionTimeout();
+  flow.retry.AwaitAnswer(flow.GetReceiver(), timeout, GetUrgency(spec, deadline_),
+                         IsWide(spec) ? timeout : 0s);
+}
+
+Duration SentCoflow::DrawResultTimeout(HostId receiver) const {
+  const Timing& timing = sender_.timing_;
+  return deadline_ - services_.now + kLazyDelay + timing.GetSharingDelay(spec, receiver) +
+         4 * timing.GetRetransmissionTimeout() +
+         services_.AddJitter(std::max(kPollJitter, Timing::GetSenderPollWindow(spec)));
 }
 
 // An acknowledged flow is offered without payload, because this host may have missed a demotion.
@@ -414,7 +426,8 @@ void SentCoflow::OfferAgainSoon(SentFlow& flow) {
   flow.is_copy_shared |= flow.receiver_boot_id != 0 && flow.receiver_boot_id != boot_id;
   flow.receiver_boot_id = boot_id;
   flow.retry.AwaitAnswer(flow.GetReceiver(), services_.AddJitter(IsOver() ? kPollJitter : 4ms),
-                         GetUrgency(spec, deadline_));
+                         GetUrgency(spec, deadline_),
+                         IsOver() ? Timing::GetSenderPollWindow(spec) : 0s);
 }
 
 void SentCoflow::RepeatOffer(SentFlow& flow) {
@@ -454,12 +467,10 @@ void SentCoflow::Acknowledge(SentFlow& flow, bool is_standby) {
   constexpr Duration kFirstPollInterval = 100ms;
   const Time now = services_.now;
   const HostId receiver = flow.GetReceiver();
-  const Timing& timing = sender_.timing_;
   SetState(flow.state, SendState::kAcknowledged);
   progress_time_ = now;
   ConfirmCopy(flow);
-  Duration delay = deadline_ - now + kLazyDelay + timing.GetSharingDelay(spec, receiver) +
-                   4 * timing.GetRetransmissionTimeout() + services_.AddJitter(kPollJitter);
+  Duration delay = DrawResultTimeout(receiver);
   // A standby polls, because its Offer is what makes the receiver abandon a dead sender.
   if (is_standby || now > deadline_ || outcome_.IsSuccess()) {
     flow.poll_count += flow.retry.GetAttemptCount() > 0 && flow.poll_count < kMaxPollDoublingCount;
@@ -467,7 +478,7 @@ void SentCoflow::Acknowledge(SentFlow& flow, bool is_standby) {
         services_.AddJitter((is_standby ? 1 : 8) * kFirstPollInterval * (1 << flow.poll_count)),
         services_.options.outcome_timeout);
   }
-  flow.retry.AwaitAnswer(receiver, delay, Urgency::kBackground);
+  flow.retry.AwaitAnswer(receiver, delay, Urgency::kBackground, Timing::GetSenderPollWindow(spec));
 }
 
 bool SentCoflow::IsGrantOutdated(const SentFlow& flow, const GrantFrame& frame) const {

@@ -132,6 +132,9 @@ class SentCoflow final : public OutboundGroup {
   // Whether a grant for bytes that have all been sent was delayed for long. A receiver relays no
   // demotion to the sender of a stored flow, so the bytes could get the wrong priority.
   [[nodiscard]] bool IsGrantOutdated(const SentFlow& flow, const GrantFrame& frame) const;
+  void AwaitAcknowledgement(SentFlow& flow);
+  // The time after which the result of a flow to `receiver` is overdue.
+  [[nodiscard]] Duration DrawResultTimeout(HostId receiver) const;
   void OfferAgainSoon(SentFlow& flow);
   void RepeatOffer(SentFlow& flow);
   void Acknowledge(SentFlow& flow, bool is_standby = false);

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kReceiversPerFact = 128;
 // A receiver commits a success lazily before it acknowledges it.
 constexpr Duration kSuccessAckDelay = 2500ms;
+// With less, the senders stop within the 200 ms of promise P3 even if no demotion reaches them.
+constexpr Duration kMinDemotionTimeLeft = kMaxUrgentBackoff;
 constexpr size_t kMaxFlowListFrameBytes = 700;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
 // An entry of LeadFact::deadline with this id marks the others as substitutes for a lost one.
@@ -637,20 +639,25 @@ void LedCoflow::AnnounceTo(HostId host) {
   }
   const auto found = participants_.find(host);
   const bool is_watching = found != participants_.end() && found->second.is_watching;
-  // A synced receiver of a short coflow queries the lead if the success is overdue.
-  const bool is_urgent = !announced_.IsSuccess() || is_watching || IsBulk(spec_);
   const Time end = std::max(deadline_, services.now);
   const bool may_run_late = spec_.finish_late && !announced_.IsFinal(spec_);
   const Time expiry = std::max(end + services.options.retry_period,
                                may_run_late ? deadline_ + services.options.copy_retention : end);
   const Time urgency_end = may_run_late ? expiry : end + services.options.outcome_timeout;
+  // Senders stop by themselves at the deadline, and receivers then query the lead.
+  const bool is_ending =
+      IsCurrentLead(services, spec_) && !IsBulk(spec_) && !spec_.finish_late && !is_watching &&
+      host != spec_.lead &&
+      deadline_ + Scale(spec_.timeout, kClockRateTolerance) <= services.now + kMinDemotionTimeLeft;
+  // A synced receiver of a short coflow also queries the lead if the success is overdue.
+  const bool is_urgent = !(announced_.IsSuccess() || is_ending) || is_watching || IsBulk(spec_);
   lead_.announcer_.AnnounceStatus(
       host, MakeStatusFrame(host),
       {.send_delay = list_.is_sent_by_lead && !is_watching ? kPacedDelay : 0s,
        .ack_delay = is_urgent ? (announced_.HasEnded() ? kLazyDelay : 0s) : kSuccessAckDelay,
-       .urgency = announced_.IsSuccess()        ? Urgency::kBackground
-                  : announced_.HasLowPriority() ? GetDemotionUrgency(urgency_end)
-                                                : GetUrgency(spec_, urgency_end),
+       .urgency = announced_.IsSuccess() || is_ending ? Urgency::kBackground
+                  : announced_.HasLowPriority()       ? GetDemotionUrgency(urgency_end)
+                                                      : GetUrgency(spec_, urgency_end),
        .expiry = is_essential ? kNever : expiry});
   if (announced_.HasLowPriority() && !announced_.IsFinal(spec_)) MonitorDemotion(host);
 }

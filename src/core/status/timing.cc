@@ -6,8 +6,24 @@ namespace coflow {
 namespace {
 
 constexpr Duration kMaxSharingDelay = 100ms;
+constexpr uint32_t kMinWideHostCount = 32;
+
+// A lower bound.
+uint32_t CountReceivers(const CoflowSpec& spec) {
+  return spec.flow_count / std::max(spec.max_fan_in, 1U);
+}
+
+Duration GetPollWindow(const CoflowSpec& spec, uint32_t host_count) {
+  constexpr Duration kWindowPerHost = 2ms;
+  if (IsBulk(spec) || host_count < kMinWideHostCount) return 0s;
+  return std::min(host_count * kWindowPerHost, kMaxBackgroundBackoff);
+}
 
 }  // namespace
+
+bool IsWide(const CoflowSpec& spec) {
+  return !IsBulk(spec) && std::max(spec.max_fan_in, CountReceivers(spec)) >= kMinWideHostCount;
+}
 
 Duration Timing::GetAnnouncementDelay(const CoflowSpec& spec) const {
   return spec.recomputable ? 0s : std::min(facts_.GetCommitLatency(), spec.timeout / 8);
@@ -52,10 +68,20 @@ Duration Timing::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
 Duration Timing::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const {
   const Duration timeout = std::min<Duration>(spec.timeout, 400ms);
   // The receiver of a wide coflow notices a lost Offer among the others, and requests it.
-  constexpr uint32_t kMinWideFanIn = 32;
-  const Duration delay =
-      spec.max_fan_in >= kMinWideFanIn ? kMaxSharingDelay : GetSharingDelay(spec, receiver);
+  Duration delay =
+      spec.max_fan_in >= kMinWideHostCount ? kMaxSharingDelay : GetSharingDelay(spec, receiver);
+  // A commit takes about that long, and the Report of a fan-out then carries the acknowledgement.
+  if (!IsBulk(spec) && CountReceivers(spec) >= kMinWideHostCount)
+    delay = std::max(delay, 4 * GetRetransmissionTimeout());
   return std::clamp(delay, timeout / 8, timeout * 2 / 5);
+}
+
+Duration Timing::GetSenderPollWindow(const CoflowSpec& spec) {
+  return GetPollWindow(spec, spec.max_fan_in);
+}
+
+Duration Timing::GetReceiverPollWindow(const CoflowSpec& spec) {
+  return GetPollWindow(spec, CountReceivers(spec));
 }
 
 }  // namespace coflow

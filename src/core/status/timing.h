@@ -13,6 +13,9 @@ inline constexpr Duration kPacedDelay = 1ns;
 // A table holds at most this many times max_coflow_count coflows that are no longer running.
 inline constexpr size_t kIdleCoflowMultiple = 10;
 
+// Whether the coflow is short, and has so many senders or receivers that some of them are slow.
+bool IsWide(const CoflowSpec& spec);
+
 // Whether this incarnation created the spec, so that its rank is a time on this host's clock.
 inline bool IsCurrentLead(const NodeServices& services, const CoflowSpec& spec) {
   return spec.lead == services.options.host && spec.lead_boot_id == services.options.boot_id;
@@ -48,6 +51,11 @@ class Timing {
   // The longest that `receiver` holds the acknowledgement of an Offer, for a Grant or the outcome
   // to replace it.
   [[nodiscard]] Duration GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const;
+  // How long the senders of a coflow spread their first queries for an overdue result, and its
+  // receivers theirs. Both grow with the number of hosts that wait for one, which may be
+  // overloaded.
+  [[nodiscard]] static Duration GetSenderPollWindow(const CoflowSpec& spec);
+  [[nodiscard]] static Duration GetReceiverPollWindow(const CoflowSpec& spec);
 
  private:
   const NodeServices& services_;
