@@ -91,9 +91,9 @@ struct CoflowSpec {
   uint64_t rank = 0;  // The deadline, in nanoseconds on the lead's monotonic clock.
   uint32_t weight = 1;
   uint32_t flow_count = 0;
-  uint32_t max_fan_in = 0;     // The most flows that one host receives.
-  bool finish_late = false;    // Keep transferring after a miss; the status stays missed.
-  bool reserved_flag = false;  // No effect. The keys of specs from before 0.5.0 can depend on it.
+  uint32_t max_fan_in = 0;           // The most flows that one host receives.
+  bool finish_late = false;          // Keep transferring after a miss; the status stays missed.
+  bool lists_senders = false;        // Every ExpectedFlow has a sender.
   std::chrono::seconds retention{};  // See CoflowOptions.
   bool recomputable = false;         // See CoflowOptions.
   // CreateSpec has shed the coflow because of an overload. Its status is missed, with the reason

@@ -75,7 +75,7 @@ std::array<uint64_t, 10> ListFields(const CoflowSpec& spec) {
           spec.weight,
           spec.flow_count,
           spec.max_fan_in,
-          uint64_t{spec.finish_late} | uint64_t{spec.reserved_flag} << 1 |
+          uint64_t{spec.finish_late} | uint64_t{spec.lists_senders} << 1 |
               static_cast<uint64_t>(spec.retention.count()) << 2 | uint64_t{spec.is_shed} << 62 |
               uint64_t{spec.recomputable} << 63};
 }
@@ -110,9 +110,11 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
   }
   absl::flat_hash_map<HostId, uint32_t> fan_in;
   uint32_t max_fan_in = 0;
+  bool lists_senders = true;
   for (const ExpectedFlow& flow : options.flows) {
     const HostId receiver = flow.receiver == kUnknownHost ? lead.host : flow.receiver;
     max_fan_in = std::max(max_fan_in, ++fan_in[receiver]);
+    lists_senders &= flow.sender != kUnknownHost;
   }
   return CoflowSpec{.id = options.id,
                     .lead = lead.host,
@@ -125,6 +127,7 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
                     .flow_count = static_cast<uint32_t>(options.flows.size()),
                     .max_fan_in = max_fan_in,
                     .finish_late = options.finish_late,
+                    .lists_senders = lists_senders,
                     .retention = options.retention,
                     .recomputable = options.recomputable};
 }

@@ -53,7 +53,7 @@ void Serialize(Codec& codec, CoflowSpec& spec) {
   codec(spec.id, spec.lead, Fixed64{spec.lead_boot_id}, spec.owner_uid, spec.timeout, spec.rank,
         spec.weight, spec.flow_count, spec.max_fan_in);
   bool has_retention = spec.retention.count() != 0;
-  SerializeFlags(codec, spec.finish_late, spec.reserved_flag, has_retention, spec.recomputable,
+  SerializeFlags(codec, spec.finish_late, spec.lists_senders, has_retention, spec.recomputable,
                  spec.is_shed);
   auto retention_seconds = static_cast<uint32_t>(spec.retention.count());
   if (has_retention) codec(retention_seconds);

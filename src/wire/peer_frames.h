@@ -24,6 +24,7 @@ enum class Capability : uint8_t {
   kJoiner,           // The host is not in a cluster file. Only such a host sets this bit.
   kSurplusCopies,    // SurplusNoticeFrame, and CopyHandoverFrame::is_surplus_query.
   kVersionFinality,  // A lead lets a reply overrule those whose version is not final.
+  kListedSenders,    // See SolicitsOffers and AnnouncesMissToSenders.
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {
@@ -34,7 +35,8 @@ inline constexpr uint64_t kOwnCapabilities =
     GetCapabilityBit(Capability::kDirectoryIds) | GetCapabilityBit(Capability::kHostHealth) |
     GetCapabilityBit(Capability::kSourcePorts) | GetCapabilityBit(Capability::kManyMoves) |
     GetCapabilityBit(Capability::kCoalescing) | GetCapabilityBit(Capability::kDirectory) |
-    GetCapabilityBit(Capability::kSurplusCopies) | GetCapabilityBit(Capability::kVersionFinality);
+    GetCapabilityBit(Capability::kSurplusCopies) | GetCapabilityBit(Capability::kVersionFinality) |
+    GetCapabilityBit(Capability::kListedSenders);
 
 // Asks for a Pong: to verify an incarnation, or to measure the path.
 struct PingFrame {

@@ -28,6 +28,9 @@ void ReceiptSender::HandleChange(Holding& holding) {
     // not matter, or if the port has little room for datagrams.
     if (IsBulk(holding.spec) || timing_.GetSharingDelay(holding.spec, services_.options.host) > 0s)
       time = std::max(time, services_.now + kLazyDelay);
+    // The Receipts of all the receivers of a fan-out would reach its sender together.
+    if (!HasWideFanIn(holding.spec) && timing_.HasRecentGathers())
+      time = std::max(time, services_.now + services_.AddJitter(GetPollWindow(holding.spec) / 4));
   }
   pass.timer.SetIfEarlier(std::max(std::min(pass.acknowledgement_time, time), services_.now));
 }
@@ -36,6 +39,10 @@ void ReceiptSender::AddAcknowledgement(CoflowKey key, HostId sender, Time time) 
   Pass& pass = passes_.try_emplace(key, *this, key).first->second;
   pass.unacknowledged_senders.insert(sender);
   pass.acknowledgement_time = time;
+}
+
+void ReceiptSender::SkipFlow(CoflowKey key, FlowId flow_id) {
+  passes_.try_emplace(key, *this, key).first->second.skipped_flows.insert(flow_id);
 }
 
 void ReceiptSender::AnswerOffer(HostId peer, const Holding& holding, const Attempt& attempt,
@@ -97,12 +104,14 @@ void ReceiptSender::SendSlice(CoflowKey key) {
     for (const size_t end = std::min(flows.size(), pass.next_index + kSliceSize);
          pass.next_index < end; ++pass.next_index) {
       const ManifestFlow& flow = flows[pass.next_index];
+      if (pass.skipped_flows.contains(flow.attempt.flow_id)) continue;
       ReceiptFrame receipt = inventory_.MakeListedReceipt(*holding, flow.attempt);
       if (IsCurrentLead(services_, holding->spec))
         receipt.time_left = holding->deadline - services_.now;
-      PostReceipt(
-          flow.holder, *holding, &flow, receipt, /*is_copied=*/false,
-          pass.unacknowledged_senders.contains(flow.holder) ? acknowledgement_delay : delay);
+      PostReceipt(flow.holder, *holding, &flow, receipt, /*is_copied=*/false,
+                  pass.unacknowledged_senders.contains(flow.holder)
+                      ? acknowledgement_delay
+                      : delay + timing_.GetSpreadDelay(holding->spec, pass.next_index));
     }
     if (pass.next_index < flows.size()) {
       return pass.timer.Set(services_.now +

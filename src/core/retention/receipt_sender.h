@@ -29,6 +29,8 @@ class ReceiptSender {
   void HandleChange(Holding& holding);
   // The next Receipts to `sender` also acknowledge an Offer, which was due to happen at `time`.
   void AddAcknowledgement(CoflowKey key, HostId sender, Time time);
+  // The next Receipts omit the flow, whose holder learns of the miss from the lead.
+  void SkipFlow(CoflowKey key, FlowId flow_id);
 
  private:
   struct Pass {
@@ -37,6 +39,7 @@ class ReceiptSender {
 
     size_t next_index = 0;  // In the manifest.
     absl::flat_hash_set<HostId> unacknowledged_senders;
+    absl::flat_hash_set<FlowId> skipped_flows;
     Time acknowledgement_time = kNever;
     Timer timer;
   };

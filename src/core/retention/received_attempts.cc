@@ -121,6 +121,8 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
     }
     flow->sink->AcceptBytes(0, frame.payload);
   }
+  if (frame.spec && is_sent_by_lead_ && state_ == ReceiveState::kSynced && IsWide(view_->spec))
+    view_->ReportLazily();
   AcknowledgeOffer(*flow, /*is_urgent=*/frame.spec || demotion_time_);
 }
 

@@ -147,6 +147,10 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
   SetState(state_, ReceiveState::kReceiving);
   offer_cursor_ = WaitingOffers::Key();
   TakeWaitingOffers();
+  if (SolicitsOffers(frame.spec)) {
+    offer_time_ = services_.now;
+    SetTimeout(offer_request_time_, GetOfferRequestTime());
+  }
   HandleChange();
 }
 
@@ -316,15 +320,23 @@ void ReceivedCoflow::AdvanceSync() {
       return layers_.log.WaitUntilDurable(0s, std::move(on_synced));
     layers_.facts.WaitUntilCommitted(0s, std::move(on_synced));
   } else if (state_ == ReceiveState::kChecking) {
+    // No later list can open this manifest, so it is the record that the Read of a miss needs.
+    holding_->is_ending_committed =
+        !IsBulk(spec) && !spec.finish_late && spec.lead != services_.options.host;
     layers_.scrubber.CheckBlobs(GetKey(), MakeSyncCallback(ReceiveState::kRepairing));
   } else if (CanReport()) {
     SetState(state_, ReceiveState::kSynced);
     view_->host_state.synced_flow_count = listed_count_;
     if (CanResume(spec)) view_->host_state.manifest_sum = holding_->digest.sum;
     view_->host_state.can_echo_nonce = !spec.recomputable && spec.lead != services_.options.host;
-    view_->ReportLazily();
-    // The acknowledgements share the datagram of that Report.
-    if (is_sent_by_lead_ && ack_time_ != kNever) SetTimeout(ack_time_, services_.now);
+    // The acknowledgements share the datagram of the Report. If it is lost, the lead repeats an
+    // Offer.
+    const bool has_acks =
+        is_sent_by_lead_ && std::ranges::any_of(unacknowledged_flows_, [&](uint32_t index) {
+          return flows_[index].needs_ack && flows_[index].sender == spec.lead;
+        });
+    view_->ReportLazily(/*is_solicited=*/has_acks && IsWide(spec));
+    if (has_acks) SendAcks();
   }
 }
 

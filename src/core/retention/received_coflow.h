@@ -181,6 +181,8 @@ class ReceivedCoflow final : public InboundGroup {
   void SendFinalReceipt(HostId peer, const Attempt& attempt);
   void AcknowledgeOffer(Flow& flow, bool is_urgent);
   void SendAcks();
+  [[nodiscard]] bool ExpectsFewOffers() const;
+  [[nodiscard]] Time GetOfferRequestTime() const;
   void RequestOverdueOffers();
   // From the flow's sender and its standbys.
   void RequestOffers(const Flow& flow);
@@ -222,6 +224,7 @@ class ReceivedCoflow final : public InboundGroup {
   // Offers of unlisted flows wait until the lead has answered a query from this time on.
   Time list_check_time_ = kNever;
   int offer_request_count_ = 0;
+  Time last_offer_request_time_ = Time::min();
   // The timer fires at the earliest of these.
   Time ack_time_ = kNever;
   Time offer_request_time_ = kNever;

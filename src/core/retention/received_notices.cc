@@ -2,6 +2,11 @@
 #include "core/retention/received_coflow.h"
 
 namespace coflow {
+namespace {
+
+constexpr int kMaxOfferRequestCount = 4;
+
+}  // namespace
 
 void ReportLateOffer(Transmitter& transmitter, const Holding& holding, FlowId flow_id) {
   if (!CanShed(holding.spec) || holding.outcome.miss_reason != MissReason::kDeadline ||
@@ -68,6 +73,10 @@ void ReceivedCoflow::AcknowledgeOffer(Flow& flow, bool is_urgent) {
     return SendReceipt(flow.sender, flow.id, flow.checksum,
                        flow.sink ? AttemptResult::kPending : AttemptResult::kStored);
   }
+  if (SolicitsOffers(view_->spec) &&
+      layers_.peers.HasCapability(flow.sender, Capability::kListedSenders)) {
+    return;
+  }
   if (!std::exchange(flow.needs_ack, true)) unacknowledged_flows_.push_back(&flow - flows_.data());
   if (ack_time_ != kNever) return;
   const HostId host = services_.options.host;
@@ -92,35 +101,60 @@ void ReceivedCoflow::SendAcks() {
   }
 }
 
-// Acknowledgements are held for long, so a sender notices a lost Offer late. The receiver notices
-// it when the other Offers of the coflow have stopped coming.
-void ReceivedCoflow::RequestOverdueOffers() {
-  constexpr int kMaxOfferRequestCount = 3;
+// With more than a few absent, the senders are still computing.
+bool ReceivedCoflow::ExpectsFewOffers() const {
   constexpr size_t kMinRequestedFlowCount = 4;
+  return flows_.size() <= 4 * kSliceSize &&
+         expected_count_ <= kMinRequestedFlowCount + flows_.size() / 4;
+}
+
+Time ReceivedCoflow::GetOfferRequestTime() const {
+  const Timing& timing = layers_.timing;
+  const bool is_solicited = view_ && SolicitsOffers(view_->spec);
+  if (state_ != ReceiveState::kAnonymous && expected_count_ == 0) return kNever;
+  // The last Offers of a wide coflow are mostly those of slow hosts.
+  const int factor = view_ && IsWide(view_->spec) ? 1 << (2 * offer_request_count_)
+                                                  : (2 << offer_request_count_) - 1;
+  const Duration timeout = timing.GetRetransmissionTimeout();
+  const Time time = std::max(offer_time_ + std::min(factor * timeout, kMaxUrgentBackoff),
+                             last_offer_request_time_ + timeout);
+  if (ExpectsFewOffers() &&
+      (offer_request_count_ < kMaxOfferRequestCount || last_offer_request_time_ < offer_time_)) {
+    return time;
+  }
+  if (!is_solicited || services_.now >= view_->GetDeadline()) return kNever;
+  // No sender repeats its Offer, so the requests go on, at intervals that double.
+  const Time start_time = view_->GetDeadline() - view_->spec.timeout;
+  const Duration interval = timing.GetAcknowledgementDelay(view_->spec, services_.options.host);
+  return std::max(
+      {time, std::max(offer_time_, start_time) + interval,
+       last_offer_request_time_ +
+           std::max(interval, std::max(last_offer_request_time_, start_time) - start_time)});
+}
+
+// Acknowledgements are held for long, or omitted, so a sender notices a lost Offer late. The
+// receiver notices it when the other Offers of the coflow have stopped coming.
+void ReceivedCoflow::RequestOverdueOffers() {
   Transmitter& transmitter = layers_.transmitter;
   // The list was lost, or the lead refused the coflow and sends none.
   if (state_ == ReceiveState::kAwaitingList) return RequestList(view_->spec);
-  const Duration timeout = layers_.timing.GetRetransmissionTimeout();
-  const Time time =
-      offer_time_ + std::min(timeout * ((2 << offer_request_count_) - 1), kMaxUrgentBackoff);
-  if (services_.now < time) return SetTimeout(offer_request_time_, time);
+  const Time time = GetOfferRequestTime();
+  if (time == kNever) return;
+  // The Offers may be waiting in this host's socket.
+  if (const Time read_time = services_.GetReadTime(); read_time < time)
+    return SetTimeout(offer_request_time_, services_.now + (time - read_time));
   if (state_ == ReceiveState::kAnonymous && !waiting_offers_.GetOffers().empty()) {
     const auto [flow_id, sender] = waiting_offers_.GetOffers().begin()->first;
     transmitter.Post(sender, GrantFrame{GetKey(), flow_id});
-  } else if (expected_count_ == 0 || flows_.size() > 4 * kSliceSize ||
-             expected_count_ > kMinRequestedFlowCount + flows_.size() / 4) {
-    // With that many absent, the senders are still computing.
-    return;
   }
   for (const Flow& flow : flows_) {
     if (flow.state == InboundFlowState::kExpected && flow.sender != kUnknownHost) {
       transmitter.Post(flow.sender, GrantFrame{GetKey(), flow.id}, kPacedDelay);
     }
   }
-  if (offer_request_count_ < kMaxOfferRequestCount) {
-    ++offer_request_count_;
-    SetTimeout(offer_request_time_, services_.now + timeout);
-  }
+  last_offer_request_time_ = services_.now;
+  offer_request_count_ += ExpectsFewOffers() && offer_request_count_ < kMaxOfferRequestCount;
+  SetTimeout(offer_request_time_, GetOfferRequestTime());
 }
 
 void ReceivedCoflow::RequestOffers(const Flow& flow) {
@@ -205,6 +239,9 @@ void ReceivedCoflow::CloseSlice() {
   const bool informs_all = outcome.IsFinal(spec) && (IsBulk(spec) || spec.finish_late);
   const bool informs_unfinished =
       outcome.IsFinal(spec) && view_->GetDeadline() > services_.now + kMinRelayTime;
+  const bool are_senders_informed =
+      outcome.IsFailure(spec) && AnnouncesMissToSenders(spec) && replaced_senders_.empty() &&
+      layers_.peers.HasCapability(spec.lead, Capability::kListedSenders);
   const size_t begin = flow_cursor_.value_or(0);
   flow_cursor_ = std::min(flows_.size(), begin + kSliceSize);
   if (begin == 0 && (informs_all || informs_unfinished)) {
@@ -232,8 +269,9 @@ void ReceivedCoflow::CloseSlice() {
                        : holding_->manifest->FindFlow(flow.id);
                stored != nullptr && stored->holder != flow.sender) {
       HoldOffer(flow.sender, {.attempt = stored->attempt});
-    } else if (flow.needs_ack && holding_->state <= HoldingState::kSealed && !outcome.is_unknown) {
-      layers_.receipts.AddAcknowledgement(GetKey(), flow.sender, ack_time_);
+    } else if (holding_->state <= HoldingState::kSealed && !outcome.is_unknown) {
+      if (flow.needs_ack) layers_.receipts.AddAcknowledgement(GetKey(), flow.sender, ack_time_);
+      if (are_senders_informed) layers_.receipts.SkipFlow(GetKey(), flow.id);
     }
   }
   timer_.Set(services_.now + kSliceInterval);

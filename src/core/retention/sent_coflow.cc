@@ -17,6 +17,8 @@ constexpr Duration kMaxCopyWait = 40ms;
 constexpr Duration kMinCopyWaitTimeout = 20ms;
 // With less, the coflow ends within the 200 ms of promise P3 after the sender would register.
 constexpr Duration kMinRegistrationTimeLeft = kMaxUrgentTimeout + 200ms;
+// With less, an Offer that its receiver would request is repeated only to ask for its result.
+constexpr Duration kMinSolicitedRepeatTimeLeft = 500ms;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
@@ -403,9 +405,18 @@ Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t grante
 // The late acknowledgements of a wide coflow are mostly those of slow hosts.
 void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
   const Timing& timing = sender_.timing_;
-  const Duration timeout = timing.GetAcknowledgementDelay(spec, flow.GetReceiver()) +
-                           2 * timing.GetRetransmissionTimeout();
-  flow.retry.AwaitAnswer(flow.GetReceiver(), timeout, GetUrgency(spec, deadline_),
+  const HostId receiver = flow.GetReceiver();
+  Duration timeout =
+      timing.GetAcknowledgementDelay(spec, receiver) + 2 * timing.GetRetransmissionTimeout();
+  if (SolicitsOffers(spec) &&
+      sender_.ports_.GetPeers().HasCapability(receiver, Capability::kListedSenders)) {
+    // The receiver can have lost its list too, or have been told of another sender.
+    const Duration time_left = deadline_ - services_.now;
+    timeout = time_left > kMinSolicitedRepeatTimeLeft
+                  ? services_.AddJitter(time_left * 2 / 3)
+                  : std::max(timeout, DrawResultTimeout(receiver));
+  }
+  flow.retry.AwaitAnswer(receiver, timeout, GetUrgency(spec, deadline_),
                          IsWide(spec) ? timeout : 0s);
 }
 
@@ -413,7 +424,7 @@ Duration SentCoflow::DrawResultTimeout(HostId receiver) const {
   const Timing& timing = sender_.timing_;
   return deadline_ - services_.now + kLazyDelay + timing.GetSharingDelay(spec, receiver) +
          4 * timing.GetRetransmissionTimeout() +
-         services_.AddJitter(std::max(kPollJitter, Timing::GetSenderPollWindow(spec)));
+         services_.AddJitter(std::max(kPollJitter, GetPollWindow(spec)));
 }
 
 // An acknowledged flow is offered without payload, because this host may have missed a demotion.
@@ -426,8 +437,7 @@ void SentCoflow::OfferAgainSoon(SentFlow& flow) {
   flow.is_copy_shared |= flow.receiver_boot_id != 0 && flow.receiver_boot_id != boot_id;
   flow.receiver_boot_id = boot_id;
   flow.retry.AwaitAnswer(flow.GetReceiver(), services_.AddJitter(IsOver() ? kPollJitter : 4ms),
-                         GetUrgency(spec, deadline_),
-                         IsOver() ? Timing::GetSenderPollWindow(spec) : 0s);
+                         GetUrgency(spec, deadline_), IsOver() ? GetPollWindow(spec) : 0s);
 }
 
 void SentCoflow::RepeatOffer(SentFlow& flow) {
@@ -478,7 +488,7 @@ void SentCoflow::Acknowledge(SentFlow& flow, bool is_standby) {
         services_.AddJitter((is_standby ? 1 : 8) * kFirstPollInterval * (1 << flow.poll_count)),
         services_.options.outcome_timeout);
   }
-  flow.retry.AwaitAnswer(receiver, delay, Urgency::kBackground, Timing::GetSenderPollWindow(spec));
+  flow.retry.AwaitAnswer(receiver, delay, Urgency::kBackground, GetPollWindow(spec));
 }
 
 bool SentCoflow::IsGrantOutdated(const SentFlow& flow, const GrantFrame& frame) const {

@@ -6,6 +6,8 @@ namespace coflow {
 namespace {
 
 constexpr Duration kMaxLazyReportTimeout = 100ms;
+// This limits the delay of a Read whose StatusFrame is lost.
+constexpr Duration kMaxSolicitedReportTimeout = 500ms;
 constexpr Duration kOverdueQueryInterval = 500ms;
 constexpr Duration kLeadProbeInterval = kMaxUrgentBackoff;
 
@@ -47,9 +49,21 @@ Outcome CoflowView::GetOutcome() const {
   return outcome;
 }
 
-void CoflowView::AwaitResponse(Duration timeout) {
+Duration CoflowView::GetQueryWindow() const {
+  return HasWideFanIn(spec) || host_state.is_watching ? 0s : GetPollWindow(spec) / 2;
+}
+
+Duration CoflowView::DrawOverdueTimeout() const {
+  NodeServices& services = follower_.services_;
+  const Duration window = GetQueryWindow();
+  return std::max(deadline_ - services.now, Duration::zero()) +
+         follower_.timing_.GetRetransmissionTimeout() +
+         (window > 0s ? services.AddJitter(window) : 0s);
+}
+
+void CoflowView::AwaitResponse(Duration timeout, Duration min_interval) {
   if (state_ == ViewState::kIdle) SetState(state_, ViewState::kQuerying);
-  retry_.AwaitAnswer(spec.lead, timeout, GetUrgency(spec, deadline_));
+  retry_.AwaitAnswer(spec.lead, timeout, GetUrgency(spec, deadline_), min_interval);
 }
 
 void CoflowView::QueryLead() {
@@ -60,13 +74,16 @@ void CoflowView::QueryLead() {
   SendQuery();
 }
 
-void CoflowView::ReportLazily() {
+void CoflowView::ReportLazily(bool is_solicited) {
   if (state_ == ViewState::kFinished) return;
   const Time now = follower_.services_.now;
   change_time_ = std::max(now, last_query_time_ + 1ns);
   if (state_ == ViewState::kIdle) {
-    AwaitResponse(std::max(std::min((deadline_ - now) / 2, kMaxLazyReportTimeout),
-                           follower_.timing_.GetRetransmissionTimeout()));
+    const Duration timeout = is_solicited && GetQueryWindow() > 0s
+                                 ? std::min(DrawOverdueTimeout(), kMaxSolicitedReportTimeout)
+                                 : std::max(std::min((deadline_ - now) / 2, kMaxLazyReportTimeout),
+                                            follower_.timing_.GetRetransmissionTimeout());
+    AwaitResponse(timeout, GetQueryWindow() > 0s ? timeout : 0s);
   }
   follower_.transmitter_.Post(spec.lead, ReportFrame{key, host_state});
 }
@@ -113,8 +130,8 @@ void CoflowView::ScheduleNextQuery() {
       return retry_.Start(spec.lead, (time_left - guard) * 3 / 4, GetUrgency(spec, deadline_));
     }
   }
-  retry_.AwaitAnswer(spec.lead, deadline_ > now ? deadline_ - now + timeout : kOverdueQueryInterval,
-                     Urgency::kBackground);
+  retry_.AwaitAnswer(spec.lead, deadline_ > now ? DrawOverdueTimeout() : kOverdueQueryInterval,
+                     Urgency::kBackground, GetQueryWindow());
 }
 
 void CoflowView::MergeOutcome(const Outcome& outcome, std::optional<Duration> time_left) {

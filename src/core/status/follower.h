@@ -57,7 +57,8 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   void EndSilence();
   // See StatusFrame::manifest_sum.
   [[nodiscard]] uint64_t GetAcceptedManifestSum() const { return accepted_manifest_sum_; }
-  void ReportLazily();
+  // `is_solicited`: the lead notices the loss of this Report.
+  void ReportLazily(bool is_solicited = false);
   void QueryLeadAfter(Duration delay);
   // A relayed success lacks the flow count, so this queries the lead until it sends its own
   // outcome. Returns false if there is no such response to wait for.
@@ -81,7 +82,10 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   friend class Follower;
 
   void HandleLeadStatus(const StatusFrame& frame);
-  void AwaitResponse(Duration timeout);
+  void AwaitResponse(Duration timeout, Duration min_interval = {});
+  // The time over which the many receivers of a wide coflow spread their queries, or 0.
+  [[nodiscard]] Duration GetQueryWindow() const;
+  [[nodiscard]] Duration DrawOverdueTimeout() const;
   void SendQuery();
   void CheckSilence();
   void HandleMembership();

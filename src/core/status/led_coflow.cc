@@ -616,6 +616,7 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
   }
   participants_.try_emplace(spec_.lead);
   for (const HostId receiver : announced_.moved_receivers) participants_.try_emplace(receiver);
+  size_t index = 0;
   for (const auto& [host, participant] : participants_) {
     // A change of priority alone is not sent to a receiver that has synced its flows. Nor is an
     // admission sent to the receivers of a short fan-out, which do not propose it.
@@ -623,12 +624,29 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
         !announced_.HasEnded() && !participant.is_watching && host != spec_.lead &&
         ((participant.synced_flow_count > 0 && IsSynced(host)) ||
          (list_.is_sent_by_lead && !participant.is_ready && !announced_.IsDemoted()));
-    if (!is_needless) AnnounceTo(host);
+    if (!is_needless) AnnounceTo(host, index++);
   }
+  if (announced_.IsFailure(spec_) && !had_ended && AnnouncesMissToSenders(spec_))
+    AnnounceMissToSenders();
   if (announced_.IsFinal(spec_)) Finish();
 }
 
-void LedCoflow::AnnounceTo(HostId host) {
+// The frame is sent once. A sender that lacks it asks its receivers for the result.
+void LedCoflow::AnnounceMissToSenders() {
+  absl::flat_hash_set<HostId> senders;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    for (const ListedFlow& flow : flows) {
+      if (flow.sender == kUnknownHost || participants_.contains(flow.sender) ||
+          !senders.insert(flow.sender).second) {
+        continue;
+      }
+      lead_.transmitter_.Post(flow.sender, StatusFrame{key_, announced_},
+                              kPacedDelay + lead_.timing_.GetSpreadDelay(spec_, senders.size()));
+    }
+  }
+}
+
+void LedCoflow::AnnounceTo(HostId host, size_t index) {
   const NodeServices& services = GetServices();
   // Without the outcome, a receiver could not deliver its flows, and a moved one would keep them.
   // So they are told however late.
@@ -651,9 +669,12 @@ void LedCoflow::AnnounceTo(HostId host) {
       deadline_ + Scale(spec_.timeout, kClockRateTolerance) <= services.now + kMinDemotionTimeLeft;
   // A synced receiver of a short coflow also queries the lead if the success is overdue.
   const bool is_urgent = !(announced_.IsSuccess() || is_ending) || is_watching || IsBulk(spec_);
+  Duration send_delay = list_.is_sent_by_lead && !is_watching ? kPacedDelay : 0s;
+  if (is_ending && !announced_.IsSuccess())
+    send_delay += lead_.timing_.GetSpreadDelay(spec_, index);
   lead_.announcer_.AnnounceStatus(
       host, MakeStatusFrame(host),
-      {.send_delay = list_.is_sent_by_lead && !is_watching ? kPacedDelay : 0s,
+      {.send_delay = send_delay,
        .ack_delay = is_urgent ? (announced_.HasEnded() ? kLazyDelay : 0s) : kSuccessAckDelay,
        .urgency = announced_.IsSuccess() || is_ending ? Urgency::kBackground
                   : announced_.HasLowPriority()       ? GetDemotionUrgency(urgency_end)

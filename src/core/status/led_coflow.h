@@ -181,7 +181,9 @@ class LedCoflow {
   void AnnounceMoves();
   void AnnounceToWatchers();
   void AnnounceUncommittedMiss();
-  void AnnounceTo(HostId host);
+  void AnnounceMissToSenders();
+  // `index` counts the hosts that get the same status.
+  void AnnounceTo(HostId host, size_t index = 0);
   void MonitorDemotion(HostId receiver);
   // Whether flows were moved to `host`, and a StatusFrame cannot have their count yet. It then
   // answers no query, because `host` would take its shorter list for the current one.

@@ -13,16 +13,25 @@ uint32_t CountReceivers(const CoflowSpec& spec) {
   return spec.flow_count / std::max(spec.max_fan_in, 1U);
 }
 
-Duration GetPollWindow(const CoflowSpec& spec, uint32_t host_count) {
+}  // namespace
+
+Duration GetPollWindow(const CoflowSpec& spec) {
   constexpr Duration kWindowPerHost = 2ms;
+  const uint32_t host_count = std::max(spec.max_fan_in, CountReceivers(spec));
   if (IsBulk(spec) || host_count < kMinWideHostCount) return 0s;
   return std::min(host_count * kWindowPerHost, kMaxBackgroundBackoff);
 }
 
-}  // namespace
+bool HasWideFanIn(const CoflowSpec& spec) { return spec.max_fan_in >= kMinWideHostCount; }
 
-bool IsWide(const CoflowSpec& spec) {
-  return !IsBulk(spec) && std::max(spec.max_fan_in, CountReceivers(spec)) >= kMinWideHostCount;
+// After its deadline, a coflow with finish_late needs the senders' own retries.
+bool SolicitsOffers(const CoflowSpec& spec) {
+  return spec.lists_senders && !IsBulk(spec) && !spec.finish_late && HasWideFanIn(spec) &&
+         spec.max_fan_in <= 4 * kSliceSize;
+}
+
+bool AnnouncesMissToSenders(const CoflowSpec& spec) {
+  return SolicitsOffers(spec) && HasSeveralReceivers(spec) && spec.flow_count <= 4 * kSliceSize;
 }
 
 Duration Timing::GetAnnouncementDelay(const CoflowSpec& spec) const {
@@ -68,20 +77,25 @@ Duration Timing::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
 Duration Timing::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const {
   const Duration timeout = std::min<Duration>(spec.timeout, 400ms);
   // The receiver of a wide coflow notices a lost Offer among the others, and requests it.
-  Duration delay =
-      spec.max_fan_in >= kMinWideHostCount ? kMaxSharingDelay : GetSharingDelay(spec, receiver);
+  Duration delay = HasWideFanIn(spec) ? kMaxSharingDelay : GetSharingDelay(spec, receiver);
   // A commit takes about that long, and the Report of a fan-out then carries the acknowledgement.
   if (!IsBulk(spec) && CountReceivers(spec) >= kMinWideHostCount)
     delay = std::max(delay, 4 * GetRetransmissionTimeout());
   return std::clamp(delay, timeout / 8, timeout * 2 / 5);
 }
 
-Duration Timing::GetSenderPollWindow(const CoflowSpec& spec) {
-  return GetPollWindow(spec, spec.max_fan_in);
+bool Timing::HasRecentGathers() const {
+  const uint64_t count = services_.metrics.calls_started + services_.metrics.requests_sent;
+  if (std::exchange(request_count_, count) != count) request_time_ = services_.now;
+  return services_.now < request_time_ + kBulkTimeout;
 }
 
-Duration Timing::GetReceiverPollWindow(const CoflowSpec& spec) {
-  return GetPollWindow(spec, CountReceivers(spec));
+Duration Timing::GetSpreadDelay(const CoflowSpec& spec, size_t index) const {
+  constexpr size_t kBatchSize = 16;
+  constexpr Duration kBatchInterval = 4ms;
+  const size_t batch_count = GetPollWindow(spec) / 8 / kBatchInterval;
+  if (batch_count == 0 || !HasRecentGathers()) return 0s;
+  return static_cast<int64_t>(index / kBatchSize % batch_count) * kBatchInterval;
 }
 
 }  // namespace coflow

@@ -13,8 +13,16 @@ inline constexpr Duration kPacedDelay = 1ns;
 // A table holds at most this many times max_coflow_count coflows that are no longer running.
 inline constexpr size_t kIdleCoflowMultiple = 10;
 
-// Whether the coflow is short, and has so many senders or receivers that some of them are slow.
-bool IsWide(const CoflowSpec& spec);
+// A coflow is wide if it is short, and so many hosts wait for one that their queries could overload
+// it. Each spreads its queries over this time, which is 0 for any other coflow.
+Duration GetPollWindow(const CoflowSpec& spec);
+inline bool IsWide(const CoflowSpec& spec) { return GetPollWindow(spec) > 0s; }
+bool HasWideFanIn(const CoflowSpec& spec);
+// Whether receivers request the Offers that they lack, and acknowledge no first Offer. This holds
+// between hosts with Capability::kListedSenders.
+bool SolicitsOffers(const CoflowSpec& spec);
+// Whether a lead with that capability tells the senders of a miss, in place of their receivers.
+bool AnnouncesMissToSenders(const CoflowSpec& spec);
 
 // Whether this incarnation created the spec, so that its rank is a time on this host's clock.
 inline bool IsCurrentLead(const NodeServices& services, const CoflowSpec& spec) {
@@ -51,17 +59,21 @@ class Timing {
   // The longest that `receiver` holds the acknowledgement of an Offer, for a Grant or the outcome
   // to replace it.
   [[nodiscard]] Duration GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const;
-  // How long the senders of a coflow spread their first queries for an overdue result, and its
-  // receivers theirs. Both grow with the number of hosts that wait for one, which may be
-  // overloaded.
-  [[nodiscard]] static Duration GetSenderPollWindow(const CoflowSpec& spec);
-  [[nodiscard]] static Duration GetReceiverPollWindow(const CoflowSpec& spec);
+
+  // Whether this host has recently sent or served a gather's request. Frames that no deadline
+  // waits for then leave slowly, because a burst delays the requests in any queue of packets.
+  [[nodiscard]] bool HasRecentGathers() const;
+  // The delay of the frame with this `index` in such a burst.
+  [[nodiscard]] Duration GetSpreadDelay(const CoflowSpec& spec, size_t index) const;
 
  private:
   const NodeServices& services_;
   const RttEstimator& rtt_;
   const LogWriter& log_;
   const FactLog& facts_;
+  // As of the last HasRecentGathers.
+  mutable uint64_t request_count_ = 0;
+  mutable Time request_time_ = Time::min();
 };
 
 }  // namespace coflow
