@@ -123,7 +123,11 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
   }
   if (frame.spec && is_sent_by_lead_ && state_ == ReceiveState::kSynced && IsWide(view_->spec))
     view_->ReportLazily();
-  AcknowledgeOffer(*flow, /*is_urgent=*/frame.spec || demotion_time_);
+  const bool is_urgent = frame.spec || demotion_time_;
+  if (is_urgent || frame.unscheduled_size < attempt.size || !SolicitsOffers(view_->spec) ||
+      !layers_.peers.HasCapability(peer, Capability::kListedSenders)) {
+    AcknowledgeOffer(*flow, is_urgent);
+  }
 }
 
 bool ReceivedCoflow::HasSender(const Flow& flow) const {

@@ -73,10 +73,6 @@ void ReceivedCoflow::AcknowledgeOffer(Flow& flow, bool is_urgent) {
     return SendReceipt(flow.sender, flow.id, flow.checksum,
                        flow.sink ? AttemptResult::kPending : AttemptResult::kStored);
   }
-  if (SolicitsOffers(view_->spec) &&
-      layers_.peers.HasCapability(flow.sender, Capability::kListedSenders)) {
-    return;
-  }
   if (!std::exchange(flow.needs_ack, true)) unacknowledged_flows_.push_back(&flow - flows_.data());
   if (ack_time_ != kNever) return;
   const HostId host = services_.options.host;

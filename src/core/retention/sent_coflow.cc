@@ -347,6 +347,20 @@ void SentCoflow::EraseMovedCopies(const SentFlow& flow) {
     sender_.copies_.EraseFlow(GetKey(), receiver, flow.GetFlowId());
 }
 
+bool SentCoflow::IsOverdue(const SentFlow& flow) const {
+  const Time time = std::min(GetResultDeadline(), GetResultLimit(flow.progress_time));
+  if (services_.now < time || !outcome_.IsSuccess()) return services_.now >= time;
+  // The result of a complete coflow is certain to come, so a backoff must not use up its time. The
+  // first poll follows the Pong that ends the backoff.
+  Peers& peers = sender_.ports_.GetPeers();
+  const HostId receiver = flow.GetReceiver();
+  const bool is_polling =
+      flow.poll_count == 0 && flow.retry.IsRunning() && flow.retry.GetAttemptCount() <= 1 &&
+      services_.now < peers.GetLastPongTime(receiver) + services_.options.outcome_timeout;
+  return !is_polling &&
+         services_.now >= time + 2 * peers.GetRetryLimiter().GetAddedBackoff(receiver);
+}
+
 void SentCoflow::CheckFlow(SentFlow& flow) {
   EraseMovedCopies(flow);
   if (outcome_.IsFailure(spec)) {
@@ -366,14 +380,7 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
       membership.IsRemoved(flow.GetReceiver())) {
     return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
   }
-  // The result of a complete coflow is certain to come, so a backoff must not use up its time.
-  const Duration poll_time =
-      outcome_.IsSuccess()
-          ? 2 * sender_.ports_.GetPeers().GetRetryLimiter().GetAddedBackoff(flow.GetReceiver())
-          : 0s;
-  if (services_.now >=
-      std::min(GetResultDeadline(), GetResultLimit(flow.progress_time)) + poll_time)
-    return RemoveFlow(flow, MakeOverdueError(flow), /*keeps_copy=*/true);
+  if (IsOverdue(flow)) return RemoveFlow(flow, MakeOverdueError(flow), /*keeps_copy=*/true);
   if (flow.state == SendState::kQueued
           ? IsOver()
           : flow.receiver_boot_id != sender_.ports_.GetPeers().GetBootId(flow.GetReceiver())) {
@@ -408,7 +415,7 @@ void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
   const HostId receiver = flow.GetReceiver();
   Duration timeout =
       timing.GetAcknowledgementDelay(spec, receiver) + 2 * timing.GetRetransmissionTimeout();
-  if (SolicitsOffers(spec) &&
+  if (flow.is_unscheduled && SolicitsOffers(spec) &&
       sender_.ports_.GetPeers().HasCapability(receiver, Capability::kListedSenders)) {
     // The receiver can have lost its list too, or have been told of another sender.
     const Duration time_left = deadline_ - services_.now;

@@ -122,6 +122,7 @@ class SentCoflow final : public OutboundGroup {
   [[nodiscard]] Time GetResultDeadline() const;
   // When a flow with this `progress_time` fails although receivers respond.
   [[nodiscard]] Time GetResultLimit(Time progress_time) const;
+  [[nodiscard]] bool IsOverdue(const SentFlow& flow) const;
   [[nodiscard]] Error MakeOverdueError(const SentFlow& flow) const;
   void UpdateDemand();
   void HandlePendingTimeout();

@@ -18,8 +18,8 @@ inline constexpr size_t kIdleCoflowMultiple = 10;
 Duration GetPollWindow(const CoflowSpec& spec);
 inline bool IsWide(const CoflowSpec& spec) { return GetPollWindow(spec) > 0s; }
 bool HasWideFanIn(const CoflowSpec& spec);
-// Whether receivers request the Offers that they lack, and acknowledge no first Offer. This holds
-// between hosts with Capability::kListedSenders.
+// Whether receivers request the Offers that they lack, and acknowledge no flow that needs no grant.
+// This holds between hosts with Capability::kListedSenders.
 bool SolicitsOffers(const CoflowSpec& spec);
 // Whether a lead with that capability tells the senders of a miss, in place of their receivers.
 bool AnnouncesMissToSenders(const CoflowSpec& spec);
