@@ -201,6 +201,9 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
   const std::unique_ptr<Sink> sink = std::move(flow.sink);
   SetState(flow.state, InboundFlowState::kStored);
   flow.needs_ack &= !sink || !sink->WasGranted();
+  // The bytes of a Grant take a round trip.
+  may_have_responded_ |=
+      sink && services_.now > offer_time_ + layers_.transmitter.GetRtt().GetBase() / 2;
   Manifest& manifest = *holding_->manifest;
   FlowStorage& storage = holding_->storage;
   manifest.AddFlow({attempt,

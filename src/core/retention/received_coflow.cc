@@ -335,7 +335,7 @@ void ReceivedCoflow::AdvanceSync() {
         is_sent_by_lead_ && std::ranges::any_of(unacknowledged_flows_, [&](uint32_t index) {
           return flows_[index].needs_ack && flows_[index].sender == spec.lead;
         });
-    view_->ReportLazily(/*is_solicited=*/has_acks && IsWide(spec));
+    view_->ReportLazily(/*is_solicited=*/has_acks && !may_have_responded_ && IsWide(spec));
     if (has_acks) SendAcks();
   }
 }

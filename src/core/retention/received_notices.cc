@@ -20,6 +20,7 @@ void ReportLateOffer(Transmitter& transmitter, const Holding& holding, FlowId fl
 
 void ReceivedCoflow::SendReceipt(HostId peer, FlowId flow_id, uint64_t checksum,
                                  AttemptResult result, Duration delay) {
+  may_have_responded_ = true;
   Outcome outcome = view_->GetOutcome();
   // With finish_late, the lead would wait for this host's witnesses for copy_retention.
   outcome.is_unknown |= AwaitsElection() && !outcome.IsFinal(view_->spec) &&
@@ -105,27 +106,24 @@ bool ReceivedCoflow::ExpectsFewOffers() const {
 }
 
 Time ReceivedCoflow::GetOfferRequestTime() const {
-  const Timing& timing = layers_.timing;
-  const bool is_solicited = view_ && SolicitsOffers(view_->spec);
   if (state_ != ReceiveState::kAnonymous && expected_count_ == 0) return kNever;
-  // The last Offers of a wide coflow are mostly those of slow hosts.
-  const int factor = view_ && IsWide(view_->spec) ? 1 << (2 * offer_request_count_)
-                                                  : (2 << offer_request_count_) - 1;
-  const Duration timeout = timing.GetRetransmissionTimeout();
-  const Time time = std::max(offer_time_ + std::min(factor * timeout, kMaxUrgentBackoff),
-                             last_offer_request_time_ + timeout);
-  if (ExpectsFewOffers() &&
-      (offer_request_count_ < kMaxOfferRequestCount || last_offer_request_time_ < offer_time_)) {
-    return time;
+  const Timing& timing = layers_.timing;
+  // No sender then repeats its Offer.
+  const bool is_solicited =
+      view_ && SolicitsOffers(view_->spec) && services_.now < view_->GetDeadline();
+  if (ExpectsFewOffers() && (is_solicited || offer_request_count_ < kMaxOfferRequestCount ||
+                             last_offer_request_time_ < offer_time_)) {
+    const Duration timeout = timing.GetRetransmissionTimeout();
+    return std::max(offer_time_ + timeout,
+                    last_offer_request_time_ +
+                        std::min(timeout * (1 << offer_request_count_), kMaxUrgentBackoff));
   }
-  if (!is_solicited || services_.now >= view_->GetDeadline()) return kNever;
-  // No sender repeats its Offer, so the requests go on, at intervals that double.
+  if (!is_solicited) return kNever;
+  // The intervals double with the age of the coflow.
   const Time start_time = view_->GetDeadline() - view_->spec.timeout;
+  const Duration age = std::max(last_offer_request_time_, start_time) - start_time;
   const Duration interval = timing.GetAcknowledgementDelay(view_->spec, services_.options.host);
-  return std::max(
-      {time, std::max(offer_time_, start_time) + interval,
-       last_offer_request_time_ +
-           std::max(interval, std::max(last_offer_request_time_, start_time) - start_time)});
+  return std::max(offer_time_ + interval, last_offer_request_time_ + std::max(interval, age));
 }
 
 // Acknowledgements are held for long, or omitted, so a sender notices a lost Offer late. The
@@ -235,9 +233,10 @@ void ReceivedCoflow::CloseSlice() {
   const bool informs_all = outcome.IsFinal(spec) && (IsBulk(spec) || spec.finish_late);
   const bool informs_unfinished =
       outcome.IsFinal(spec) && view_->GetDeadline() > services_.now + kMinRelayTime;
+  const bool is_wide_miss = outcome.IsFailure(spec) && IsWide(spec) &&
+                            layers_.peers.HasCapability(spec.lead, Capability::kListedSenders);
   const bool are_senders_informed =
-      outcome.IsFailure(spec) && AnnouncesMissToSenders(spec) && replaced_senders_.empty() &&
-      layers_.peers.HasCapability(spec.lead, Capability::kListedSenders);
+      is_wide_miss && AnnouncesMissToSenders(spec) && replaced_senders_.empty();
   const size_t begin = flow_cursor_.value_or(0);
   flow_cursor_ = std::min(flows_.size(), begin + kSliceSize);
   if (begin == 0 && (informs_all || informs_unfinished)) {
@@ -267,14 +266,16 @@ void ReceivedCoflow::CloseSlice() {
       HoldOffer(flow.sender, {.attempt = stored->attempt});
     } else if (holding_->state <= HoldingState::kSealed && !outcome.is_unknown) {
       if (flow.needs_ack) layers_.receipts.AddAcknowledgement(GetKey(), flow.sender, ack_time_);
-      if (are_senders_informed) layers_.receipts.SkipFlow(GetKey(), flow.id);
+      if (are_senders_informed || (is_wide_miss && flow.sender == spec.lead))
+        layers_.receipts.SkipFlow(GetKey(), flow.id);
     }
   }
   timer_.Set(services_.now + kSliceInterval);
   if (*flow_cursor_ < flows_.size()) return;
   if (Holding* holding = inventory.FindHolding(GetKey())) {
+    // The Report of a synced manifest shows the stage, even if it arrives after the miss.
     if (outcome.miss_reason == MissReason::kDeadline && flows_.size() == listed_count_ &&
-        !flows_.empty()) {
+        !flows_.empty() && !(is_wide_miss && view_->host_state.synced_flow_count > 0)) {
       layers_.transmitter.Post(spec.lead, ReportFrame{GetKey(), {.late_stage = late_stage_}});
     }
     // Beyond the fault model, this host can have lost the flows that were moved to it, and its

@@ -413,6 +413,7 @@ Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t grante
 void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
   const Timing& timing = sender_.timing_;
   const HostId receiver = flow.GetReceiver();
+  Duration min_interval = IsWide(spec) ? timing.GetRetransmissionTimeout() : 0s;
   Duration timeout =
       timing.GetAcknowledgementDelay(spec, receiver) + 2 * timing.GetRetransmissionTimeout();
   if (flow.is_unscheduled && SolicitsOffers(spec) &&
@@ -422,9 +423,9 @@ void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
     timeout = time_left > kMinSolicitedRepeatTimeLeft
                   ? services_.AddJitter(time_left * 2 / 3)
                   : std::max(timeout, DrawResultTimeout(receiver));
+    min_interval = GetPollWindow(spec) / 2;
   }
-  flow.retry.AwaitAnswer(receiver, timeout, GetUrgency(spec, deadline_),
-                         IsWide(spec) ? timeout : 0s);
+  flow.retry.AwaitAnswer(receiver, timeout, GetUrgency(spec, deadline_), min_interval);
 }
 
 Duration SentCoflow::DrawResultTimeout(HostId receiver) const {

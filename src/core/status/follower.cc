@@ -79,11 +79,14 @@ void CoflowView::ReportLazily(bool is_solicited) {
   const Time now = follower_.services_.now;
   change_time_ = std::max(now, last_query_time_ + 1ns);
   if (state_ == ViewState::kIdle) {
-    const Duration timeout = is_solicited && GetQueryWindow() > 0s
-                                 ? std::min(DrawOverdueTimeout(), kMaxSolicitedReportTimeout)
-                                 : std::max(std::min((deadline_ - now) / 2, kMaxLazyReportTimeout),
-                                            follower_.timing_.GetRetransmissionTimeout());
-    AwaitResponse(timeout, GetQueryWindow() > 0s ? timeout : 0s);
+    const Duration timeout = follower_.timing_.GetRetransmissionTimeout();
+    const Duration window = GetQueryWindow();
+    if (is_solicited && window > 0s) {
+      AwaitResponse(std::min(DrawOverdueTimeout(), kMaxSolicitedReportTimeout), window);
+    } else {
+      AwaitResponse(std::max(std::min((deadline_ - now) / 2, kMaxLazyReportTimeout), timeout),
+                    window > 0s ? timeout : 0s);
+    }
   }
   follower_.transmitter_.Post(spec.lead, ReportFrame{key, host_state});
 }

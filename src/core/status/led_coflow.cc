@@ -380,11 +380,14 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
               state.assigned_flow_count == list_.GetFlows(peer).size())) {
     participants_[peer].late_flows = state.late_flows;
   }
-  if (state.late_stage && list_.receivers.contains(peer))
-    participants_[peer].late_stage = state.late_stage;
+  const std::optional<FlowStage> late_stage = announced_.miss_reason == MissReason::kDeadline &&
+                                                      announced_.IsFailure(spec_) &&
+                                                      state.synced_flow_count > 0
+                                                  ? FlowStage::kSyncing
+                                                  : state.late_stage;
+  if (late_stage && list_.receivers.contains(peer)) participants_[peer].late_stage = late_stage;
   if (frame.has_late_offer ||
-      (state.late_stage.value_or(FlowStage::kNoResponse) != FlowStage::kNoResponse &&
-       !IsSynced(peer))) {
+      (late_stage.value_or(FlowStage::kNoResponse) != FlowStage::kNoResponse && !IsSynced(peer))) {
     has_delayed_flow_ = true;
     if (std::exchange(is_sample_deferred_, false)) {
       std::vector<SlowFlow> slow_flows;
@@ -672,6 +675,10 @@ void LedCoflow::AnnounceTo(HostId host, size_t index) {
   Duration send_delay = list_.is_sent_by_lead && !is_watching ? kPacedDelay : 0s;
   if (is_ending && !announced_.IsSuccess())
     send_delay += lead_.timing_.GetSpreadDelay(spec_, index);
+  if (is_ending && IsWide(spec_) && announced_.IsFailure(spec_) && IsSynced(host)) {
+    lead_.announcer_.StopAnnouncement(key_, host);
+    return lead_.transmitter_.Post(host, MakeStatusFrame(host), send_delay);
+  }
   lead_.announcer_.AnnounceStatus(
       host, MakeStatusFrame(host),
       {.send_delay = send_delay,

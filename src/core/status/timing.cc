@@ -80,7 +80,7 @@ Duration Timing::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver
   Duration delay = HasWideFanIn(spec) ? kMaxSharingDelay : GetSharingDelay(spec, receiver);
   // A commit takes about that long, and the Report of a fan-out then carries the acknowledgement.
   if (!IsBulk(spec) && CountReceivers(spec) >= kMinWideHostCount)
-    delay = std::max(delay, 4 * GetRetransmissionTimeout());
+    delay = std::max(delay, 3 * GetRetransmissionTimeout());
   return std::clamp(delay, timeout / 8, timeout * 2 / 5);
 }
 
