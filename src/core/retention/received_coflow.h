@@ -204,7 +204,7 @@ class ReceivedCoflow final : public InboundGroup {
   uint32_t listed_count_ = 0;
   uint32_t expected_count_ = 0;  // In state kExpected.
   bool is_sent_by_lead_ = false;
-  bool may_have_responded_ = false;  // To an Offer, with a Receipt or a Grant.
+  bool may_have_responded_ = false;        // To an Offer, with a Receipt or a Grant.
   bool is_list_request_deferred_ = false;  // Until HandleElection.
   WaitingOffers waiting_offers_;
   std::shared_ptr<ReceivedCoflow*> sync_token_;  // Only the latest sync callback refers to it.
