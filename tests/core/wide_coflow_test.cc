@@ -230,7 +230,7 @@ TEST_F(WideCoflowTest, ReceiptsLeaveSlowlyWhileTheReceiverHasGathers) {
   ASSERT_EQ(datagram_times.size(), kLeafCount);
   constexpr size_t kBatchSize = 16;
   for (size_t index = 0; index + 2 * kBatchSize < datagram_times.size(); ++index)
-    EXPECT_GE(datagram_times[index + 2 * kBatchSize] - datagram_times[index], 3ms);
+    ASSERT_GE(datagram_times[index + 2 * kBatchSize] - datagram_times[index], 3ms);
 }
 
 TEST_F(WideCoflowTest, ReceiverOfAFanOutWithGathersReportsTheSuccessWithTheRelease) {

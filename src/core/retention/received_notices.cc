@@ -111,14 +111,19 @@ Time ReceivedCoflow::GetOfferRequestTime() const {
   // No sender then repeats its Offer.
   const bool is_solicited =
       view_ && SolicitsOffers(view_->spec) && services_.now < view_->GetDeadline();
-  if (ExpectsFewOffers() && (is_solicited || offer_request_count_ < kMaxOfferRequestCount ||
-                             last_offer_request_time_ < offer_time_)) {
-    const Duration timeout = timing.GetRetransmissionTimeout();
-    return std::max(offer_time_ + timeout,
-                    last_offer_request_time_ +
-                        std::min(timeout * (1 << offer_request_count_), kMaxUrgentBackoff));
+  const Duration timeout = timing.GetRetransmissionTimeout();
+  if (!is_solicited) {
+    const bool has_ended =
+        offer_request_count_ == kMaxOfferRequestCount && last_offer_request_time_ >= offer_time_;
+    if (has_ended || !ExpectsFewOffers()) return kNever;
+    const int factor = (2 << std::min(offer_request_count_, kMaxOfferRequestCount - 1)) - 1;
+    return std::max(offer_time_ + std::min(factor * timeout, kMaxUrgentBackoff),
+                    last_offer_request_time_ + timeout);
   }
-  if (!is_solicited) return kNever;
+  if (ExpectsFewOffers()) {
+    const Duration backoff = std::min(timeout * (1 << offer_request_count_), kMaxUrgentBackoff);
+    return std::max(offer_time_ + timeout, last_offer_request_time_ + backoff);
+  }
   // The intervals double with the age of the coflow.
   const Time start_time = view_->GetDeadline() - view_->spec.timeout;
   const Duration age = std::max(last_offer_request_time_, start_time) - start_time;
