@@ -416,14 +416,19 @@ void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
   Duration min_interval = IsWide(spec) ? timing.GetRetransmissionTimeout() : 0s;
   Duration timeout =
       timing.GetAcknowledgementDelay(spec, receiver) + 2 * timing.GetRetransmissionTimeout();
-  if (flow.is_unscheduled && SolicitsOffers(spec) &&
-      sender_.ports_.GetPeers().HasCapability(receiver, Capability::kListedSenders)) {
+  const bool is_solicited = SolicitsOffers(spec) && sender_.ports_.GetPeers().HasCapability(
+                                                        receiver, Capability::kListedSenders);
+  if (is_solicited && flow.is_unscheduled) {
     // The receiver can have lost its list too, or have been told of another sender.
     const Duration time_left = deadline_ - services_.now;
     timeout = time_left > kMinSolicitedRepeatTimeLeft
                   ? services_.AddJitter(time_left * 2 / 3)
                   : std::max(timeout, DrawResultTimeout(receiver));
     min_interval = GetPollWindow(spec) / 2;
+  } else if (is_solicited) {
+    // The flow has bytes left, so the response must bring a demotion in time for P3.
+    timeout = std::max(timeout, kMaxUrgentTimeout);
+    min_interval = kMaxUrgentBackoff / 2;
   }
   flow.retry.AwaitAnswer(receiver, timeout, GetUrgency(spec, deadline_), min_interval);
 }
