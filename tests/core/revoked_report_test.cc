@@ -454,6 +454,31 @@ TEST_F(RevokedReportTest, SenderGetsTheMissAfterARemovalBeyondCopyRetention) {
   EXPECT_TRUE(cluster->RunUntilFinished(*coflow.sends[0], 30s));
 }
 
+// K2059. No deputy replaces the sender.
+TEST_F(RevokedReportTest, SenderGetsTheMissAfterALongRemovalAtTheLeadAndTheReceiver) {
+  Start({.host_count = 8, .node = {.copy_retention = 10s}});
+  StoreFirstOfTwoFlows({.timeout = 600s});
+  const auto is_cut_off = [](HostId host, HostId peer) {
+    return host == kSender && (peer == kLead || peer == kReceiver);
+  };
+  const auto filter = [&](const SimulatedDatagram& datagram) {
+    return !is_cut_off(datagram.source, datagram.destination) &&
+           !is_cut_off(datagram.destination, datagram.source);
+  };
+  cluster->GetFabric().SetFilter(filter);
+  cluster->RunFor(20s);
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(20s);
+  cluster->GetFabric().SetFilter(filter);
+  for (const HostId host : {kLead, kReceiver})
+    cluster->OmitMembersAt(host, {kSender}, /*is_declared=*/true);
+  ASSERT_EQ(GetError(GetHost(kLead).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(40s);
+  UndoRemoval();
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_TRUE(cluster->RunUntilFinished(*coflow.sends[0], 30s));
+}
+
 // K1990b.
 TEST_F(RevokedReportTest, FlowThatIsReleasedBeforeItArrivesIsNotDeliveredAfterAnUndoneRemoval) {
   for (const bool finish_late : {false, true}) {

@@ -50,9 +50,9 @@ bool StatusAnnouncer::UpdateRemoval(HostId host, Announcement& announcement) {
   if (services_.options.membership->IsRemoved(host)) {
     announcement.retry.Stop();
     announcement.removal_time = std::min(announcement.removal_time, services_.now);
-    if (announcement.expiry != kNever && !announcement.frame.outcome.HasEnded()) return true;
-    return services_.now >= std::min(announcement.expiry,
-                                     announcement.removal_time + services_.options.copy_retention);
+    if (announcement.expiry == kNever)
+      return services_.now >= announcement.removal_time + services_.options.copy_retention;
+    return !announcement.frame.outcome.HasEnded() || services_.now >= announcement.expiry;
   }
   if (std::exchange(announcement.removal_time, kNever) != kNever)
     announcement.retry.AwaitAnswer(host, services_.AddJitter(kSweepInterval / 5),
