@@ -50,6 +50,8 @@ class Node {
   // Call after each iteration of the event loop, with the time that it took, including any wait for
   // a core. The ports then plan with the rate that the CPU sustains.
   void NoteBusyTime(Duration time);
+  // A datagram from `peer` will probably follow.
+  void PrefetchPeer(HostId peer) const;
   // Lists the state that a call needs; see base/working_set.h.
   void ListHotState(CacheLineList& list) const;
   // Call before HandleDatagram, with the time for which the datagram waited in the socket.

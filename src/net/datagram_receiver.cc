@@ -50,6 +50,14 @@ void DatagramReceiver::MessageBatch::ResetMessage(size_t index) {
                             .msg_controllen = sizeof message.control};
 }
 
+MutableBytes DatagramReceiver::MessageBatch::GetBytes(size_t index) const {
+  return {buffers.get() + index * kBufferBytes, headers[index].msg_len};
+}
+
+HostId DatagramReceiver::MessageBatch::ReadClaimedSender(size_t index) const {
+  return ReadEnvelopeClaim(GetBytes(index)).value_or(EnvelopeClaim()).host;
+}
+
 void DatagramReceiver::SetConfig(std::shared_ptr<const ReceiverConfig> config) {
   const std::lock_guard lock(mutex_);
   pending_config_ = std::move(config);
@@ -89,13 +97,13 @@ void DatagramReceiver::ParseControl(mmsghdr& message, Time now, Duration wall_cl
   }
 }
 
-std::pair<size_t, bool> DatagramReceiver::ReadMessages(int descriptor, size_t max_count,
-                                                       MessageBatch& batch) {
+bool DatagramReceiver::ReadMessages(int descriptor, size_t max_count, MessageBatch& batch) {
   call_count_.Add(1);
   // Large messages are decrypted before the next ones push them out of the CPU's cache.
   if (load_.HasLargeMessages()) max_count = std::min(max_count, kLargeMessageCount);
   const int count = socket_.GetCalls().ReceiveMessages(descriptor, batch.headers.data(), max_count);
-  if (count <= 0) return {0, true};
+  batch.count = std::max(count, 0);
+  if (count <= 0) return true;
 
   if (has_pending_config_) ApplyPendingConfig();
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
@@ -112,27 +120,34 @@ std::pair<size_t, bool> DatagramReceiver::ReadMessages(int descriptor, size_t ma
   }
   byte_count_.Add(byte_count);
   load_.Record(now, count, byte_count);
-  return {count, static_cast<size_t>(count) < max_count};
+  // A lead hears from each shard once in a gather, so their state is in no cache.
+  for (int index = 0; index < count && count > 1; ++index) {
+    const HostId sender = batch.ReadClaimedSender(index);
+    opener_.PrefetchPeer(sender);
+    if (prefetch_peer_) prefetch_peer_(sender);
+  }
+  return batch.count < max_count;
 }
 
 bool DatagramReceiver::ReadQuerySocket(size_t max_count) {
   if (HasDeferredMessages()) return false;
   if (!deferred_batch_) deferred_batch_ = std::make_unique<MessageBatch>();
-  const auto [count, is_drained] =
-      ReadMessages(socket_.GetQueryDescriptor(), max_count, *deferred_batch_);
-  deferred_index_ = 0;
-  deferred_count_ = count;
+  const bool is_drained = ReadMessages(socket_.GetQueryDescriptor(), max_count, *deferred_batch_);
+  deferred_count_ = deferred_batch_->count;
   return is_drained;
 }
 
 // Payload must not overtake the control frame that announces it. The deferred messages also come
 // last because the core takes the last arrival for the time up to which it has read everything.
 bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler) {
-  const auto [count, is_drained] = ReadMessages(descriptor_, max_count, batch_);
-  for (size_t index = 0; index < count; ++index) OpenMessage(batch_, index, handler);
-  const Time read_time = is_drained ? kNever : batch_.storage[count - 1].arrival;
-  while (HasDeferredMessages() && deferred_batch_->storage[deferred_index_].arrival <= read_time)
-    OpenMessage(*deferred_batch_, deferred_index_++, handler);
+  const bool is_drained = ReadMessages(descriptor_, max_count, batch_);
+  for (size_t index = 0; index < batch_.count; ++index) OpenMessage(batch_, index, handler);
+  const Time read_time = is_drained ? kNever : batch_.storage[batch_.count - 1].arrival;
+  for (; deferred_count_ > 0; --deferred_count_) {
+    const size_t index = deferred_batch_->count - deferred_count_;
+    if (deferred_batch_->storage[index].arrival > read_time) break;
+    OpenMessage(*deferred_batch_, index, handler);
+  }
   return is_drained;
 }
 
@@ -154,7 +169,8 @@ std::optional<OpenedEnvelope> DatagramReceiver::OpenDatagram(MutableBytes datagr
 
 void DatagramReceiver::OpenMessage(MessageBatch& batch, size_t index, Link::Handler handler) {
   const MessageStorage& storage = batch.storage[index];
-  MutableBytes bytes(batch.buffers.get() + index * kBufferBytes, batch.headers[index].msg_len);
+  if (index + 1 < batch.count) opener_.PrefetchKey(batch.ReadClaimedSender(index + 1));
+  MutableBytes bytes = batch.GetBytes(index);
   ReceivedDatagram datagram{
       .dscp = storage.dscp, .source = storage.address, .arrival = storage.arrival};
   do {

@@ -29,12 +29,16 @@ class DatagramReceiver {
   DatagramReceiver(const UdpSocket& socket, int descriptor, bool merges_replies = true);
 
   void SetConfig(std::shared_ptr<const ReceiverConfig> config);
+  // Before it opens a batch of several messages, it calls `prefetch` with their claimed senders.
+  void SetPeerPrefetcher(std::function<void(HostId)> prefetch) {
+    prefetch_peer_ = std::move(prefetch);
+  }
   // Makes one system call, for 1 to kMessageCount messages. Returns true if it emptied the socket.
   // It then passes on the deferred messages that arrived before all that remain in the socket.
   bool ReceiveBatch(size_t max_count, Link::Handler handler);
   // The same for the query socket, but it defers the messages, and does nothing while some are.
   bool ReadQuerySocket(size_t max_count);
-  [[nodiscard]] bool HasDeferredMessages() const { return deferred_index_ < deferred_count_; }
+  [[nodiscard]] bool HasDeferredMessages() const { return deferred_count_ > 0; }
   // It holds the replies that still lack datagrams, until the caller flushes it.
   ReplyMerger& GetMerger() { return merger_; }
   [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
@@ -59,7 +63,10 @@ class DatagramReceiver {
   struct MessageBatch {
     MessageBatch();
     void ResetMessage(size_t index);
+    [[nodiscard]] MutableBytes GetBytes(size_t index) const;
+    [[nodiscard]] HostId ReadClaimedSender(size_t index) const;
 
+    size_t count = 0;
     std::unique_ptr<std::byte[]> buffers;
     std::array<mmsghdr, kMessageCount> headers{};
     std::array<MessageStorage, kMessageCount> storage{};
@@ -67,8 +74,8 @@ class DatagramReceiver {
 
   static void ParseControl(mmsghdr& message, Time now, Duration wall_clock_offset,
                            MessageStorage& storage);
-  // Returns the count of messages that it has read, and whether that has emptied the socket.
-  std::pair<size_t, bool> ReadMessages(int descriptor, size_t max_count, MessageBatch& batch);
+  // Returns true if it has emptied `descriptor`.
+  bool ReadMessages(int descriptor, size_t max_count, MessageBatch& batch);
   void ApplyPendingConfig();
   void RecordUnauthenticated(Bytes datagram, const SocketAddress& source, Time now);
   std::optional<OpenedEnvelope> OpenDatagram(MutableBytes datagram, bool& is_join_response);
@@ -81,8 +88,7 @@ class DatagramReceiver {
   EnvelopeOpener opener_{kUnknownHost};
   LoadMeter load_{std::chrono::microseconds(1)};
   Time next_eviction_time_;
-  size_t deferred_index_ = 0;
-  size_t deferred_count_ = 0;
+  size_t deferred_count_ = 0;  // They are the last of `deferred_batch_`.
   MessageBatch batch_;
   std::unique_ptr<MessageBatch> deferred_batch_;  // Null until the query socket is first read.
 
@@ -97,6 +103,7 @@ class DatagramReceiver {
   SharedCounter version_mismatch_count_;
   Time next_version_warning_time_;
   ReplyMerger merger_;
+  std::function<void(HostId)> prefetch_peer_;
 };
 
 }  // namespace coflow

@@ -83,6 +83,13 @@ class EnvelopeOpener {
   // Decrypts in place. After a failure the bytes of `datagram` are unspecified. A JoinResponse is
   // sealed for kUnknownHost, and not for this host.
   std::optional<OpenedEnvelope> Open(MutableBytes datagram, bool is_join_response = false);
+  // A datagram from `host` follows. PrefetchKey reads what PrefetchPeer loads.
+  void PrefetchPeer(HostId host) const {
+    if (host < peers_.size()) PrefetchObject(peers_[host]);
+  }
+  void PrefetchKey(HostId host) const {
+    if (host < peers_.size() && peers_[host].key) peers_[host].key->Prefetch();
+  }
 
   [[nodiscard]] bool IsMember(HostId host) const {
     return host < peers_.size() && peers_[host].is_member;

@@ -32,6 +32,7 @@ class GcmKey {
   // `output` is the start of `data`, or does not overlap it. After a failure it is unspecified.
   [[nodiscard]] bool Decrypt(const GcmNonce& nonce, Bytes data, std::byte* output, GcmTag tag);
   void ListHotState(CacheLineList& list) const;
+  void Prefetch() const;
 
  private:
   struct State;

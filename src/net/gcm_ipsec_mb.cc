@@ -64,6 +64,8 @@ void GcmKey::ListHotState(CacheLineList& list) const {
   list.AddObjects(GetRoutines());
 }
 
+void GcmKey::Prefetch() const { PrefetchObject(*state_); }
+
 void GcmKey::Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {
   Transform(GetRoutines().encrypt, state_->key, nonce, data, data.data(), tag);
 }

@@ -59,6 +59,8 @@ void GcmKey::SetSecret(const GcmSecret& secret) {
 
 void GcmKey::ListHotState(CacheLineList& list) const { list.AddHandles(state_->context); }
 
+void GcmKey::Prefetch() const { PrefetchObject(*state_); }
+
 void GcmKey::Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {
   if (!Transform(state_->context, /*is_encrypting=*/true, nonce, data, data.data(), tag))
     std::abort();

@@ -100,6 +100,8 @@ struct LinkOptions {
   std::optional<ShapingOptions> shaping;
   // Called rarely, from any thread.
   std::function<void(std::string_view)> log_warning;
+  // Optional. Receive calls it with the claimed sender of a datagram, some time before the handler.
+  std::function<void(HostId)> prefetch_peer;
   SocketCalls* socket_calls = nullptr;  // For tests; null for the kernel's.
 };
 

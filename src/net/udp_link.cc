@@ -34,6 +34,7 @@ UdpLink::UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket, const c
               *options.peers.keyring.FindKey(options.peers.keyring.active_id)),
       receiver_(*socket_, socket_->GetDescriptor(), /*merges_replies=*/!options.shaping),
       cpus_(cpus) {
+  receiver_.SetPeerPrefetcher(std::move(options.prefetch_peer));
   SetReceiverConfig({.host = options.host});
   SetPeers(std::move(options.peers));
 }

@@ -163,6 +163,7 @@ Result<> NodeRuntime::OpenNetwork() {
   });
   if (!link_options) return tl::unexpected(link_options.error());
   prober_.Configure(*link_options);
+  link_options->prefetch_peer = [this](HostId peer) { node_->PrefetchPeer(peer); };
   auto link = OpenLink(std::move(*link_options));
   if (!link) return tl::unexpected(link.error());
   link_ = std::move(*link);

@@ -96,6 +96,17 @@ TEST_F(UdpLinkTest, DeliversIdentitySizeAndDscp) {
   EXPECT_EQ(sender.link->GetCounters().link_send_calls, 1);
 }
 
+TEST_F(UdpLinkTest, NamesTheSendersOfABatchBeforeItsFirstDatagram) {
+  std::vector<HostId> senders;
+  TestHost lead(2, {.prefetch_peer = [&](HostId peer) { senders.push_back(peer); }});
+  for (TestHost* shard : {&sender, &receiver}) {
+    shard->AddPeer(lead);
+    shard->SendSequence(2, 1);
+  }
+  lead.on_datagram = [&](const ReceivedDatagram&) { EXPECT_THAT(senders, ElementsAre(0, 1)); };
+  EXPECT_THAT(lead.TakeSequences(2), SizeIs(2));
+}
+
 TEST_F(UdpLinkTest, SegmentsRunsWithinTheKernelLimits) {
   sender.SendSequence(1, 50);
   EXPECT_EQ(receiver.TakeSequences(50), MakeSequence(50));

@@ -82,13 +82,18 @@ HostId RequestWriter::ChooseRelay(const TargetList& targets) {
   if (targets.front().host == targets.back().host) return targets.front().host;
   ReplicaSelector::HostFilter hosts;
   for (const CallTarget& target : targets) hosts.set(target.host % hosts.size());
-  return std::ranges::min(targets, {},
-                          [&](const CallTarget& target) {
-                            return target.host == id_.lead
-                                       ? Duration::max()
-                                       : selector_.GetRelayPenalty(target.host, hosts);
-                          })
-      .host;
+  HostId relay = targets.front().host;
+  Duration min_penalty = Duration::max();
+  for (const CallTarget& target : targets) {
+    if (target.host == id_.lead) continue;
+    const Duration penalty = selector_.GetRelayPenalty(target.host, hosts);
+    if (penalty == Duration::zero()) return target.host;
+    if (penalty < min_penalty) {
+      min_penalty = penalty;
+      relay = target.host;
+    }
+  }
+  return relay;
 }
 
 RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
@@ -147,7 +152,10 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
   UpdateMaxTargetCount();
   const size_t group_size = grant.is_direct && upload_time_ == 0s ? 1 : relay_group_size_;
   targets_.clear();
-  for (const Shard* shard : shards) targets_.push_back({shard->host, shard->index});
+  for (const Shard* shard : shards) {
+    targets_.push_back({shard->host, shard->index});
+    peers_.PrefetchPeer(shard->host);
+  }
   RequestFrame frame = MakeFrame(grant);
   for (std::span rest(targets_); !rest.empty(); rest = rest.subspan(frame.targets.size())) {
     frame.targets.assign(rest.data(), rest.data() + (is_shared ? CountGroup(rest, group_size) : 1));

@@ -12,6 +12,7 @@
 
 #include <deque>
 
+#include "base/host_id_hash.h"
 #include "core/peer/handshake_pacer.h"
 #include "core/peer/path_mtu_prober.h"
 #include "core/peer/peer_clock.h"
@@ -205,8 +206,8 @@ class Peers final : private HandshakePacer::Delegate {
     Time last_datagram_time;
     bool has_failed_disk = false;
     bool has_shut_down = false;
-    PeerClock clock;
     uint64_t capabilities = 0;
+    PeerClock clock;
     std::optional<uint64_t> continuity_id;  // From the last Pong.
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
@@ -261,7 +262,7 @@ class Peers final : private HandshakePacer::Delegate {
   NodeServices& services_;
   Transmitter& transmitter_;
   IncarnationCallback on_incarnation_;
-  absl::flat_hash_map<HostId, Peer> peers_;
+  absl::flat_hash_map<HostId, Peer, HostIdHash> peers_;
   std::deque<HeldDatagram> held_datagrams_;
   std::deque<HeldDatagram> accepted_datagrams_;
   absl::flat_hash_map<HostId, Time> duplicate_report_times_;
