@@ -180,6 +180,18 @@ TEST_F(StoredTranscriptTest, WitnessAppliesEachChangeOnceAndInOrder) {
   EXPECT_EQ(CountWitnessedFacts(), 0);
 }
 
+// K2012. The first frame is that of release 0.7.0, and the last one is delayed.
+TEST_F(StoredTranscriptTest, OwnersSyncedVersionReplacesTheWatermarkOfAnEarlierSession) {
+  RunFor(50ms);
+  Feed(kLead, WitnessWriteFrame{kLead, OpenSession(1), 0, {}, {1, 9}, 0s});
+  const uint64_t session = OpenSession(2);
+  EXPECT_EQ(witness_state_.GetSyncedVersion(), (FactVersion{1, 9}));
+  for (const uint64_t sequence : {5, 4})
+    Feed(kLead, WitnessWriteFrame{kLead, session, 0, {}, {1, 9}, 0s, FactVersion{1, sequence}});
+  OpenSession(3);
+  EXPECT_EQ(witness_state_.GetSyncedVersion(), (FactVersion{1, 5}));
+}
+
 TEST_F(StoredTranscriptTest, WitnessIgnoresAnEarlierEpoch) {
   RunFor(50ms);
   const uint64_t session = OpenSession(1);

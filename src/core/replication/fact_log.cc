@@ -492,6 +492,7 @@ void FactLog::AdvanceCatchUp() {
     log_.WaitUntilDurable(0s, [this] { HandleProgress(); });
     return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
   }
+  AdvanceSyncedVersion(merged_synced_version_);  // The witnesses adopt this host's value.
   if (table_.GetWatermark() >= watermark && store.GetDurableSequence() >= rewritten_log_sequence_)
     AdvanceSyncedVersion(watermark);
   SetState(state_, CatchUpState::kCaughtUp);

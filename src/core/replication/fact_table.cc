@@ -188,10 +188,8 @@ void FactTable::AdvanceWatermark(FactVersion watermark) {
   ScheduleSave();
 }
 
-void FactTable::AdvanceSyncedVersion(FactVersion version) {
-  if (version <= synced_version_) return;
-  synced_version_ = version;
-  ScheduleSave();
+void FactTable::SetSyncedVersion(FactVersion version) {
+  if (std::exchange(synced_version_, version) != version) ScheduleSave();
 }
 
 void FactTable::ScheduleSave() {
@@ -206,7 +204,7 @@ void FactTable::SaveWatermark() {
     if (number != record_.number) return SaveWatermark();
     StoreWatermark(watermark);
     if (record_.owner != services_.options.host &&
-        record_.synced_version.value_or(record_.watermark) < synced_version_) {
+        record_.synced_version.value_or(record_.watermark) != synced_version_) {
       AppendReplicaRecord();
     }
   });

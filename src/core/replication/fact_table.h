@@ -72,7 +72,10 @@ class FactTable {
   // It is no lower than the version of any fact that the owner has synced and then erased.
   [[nodiscard]] FactVersion GetSyncedVersion() const { return synced_version_; }
   // The log gets it with the next watermark.
-  void AdvanceSyncedVersion(FactVersion version);
+  void SetSyncedVersion(FactVersion version);
+  void AdvanceSyncedVersion(FactVersion version) {
+    SetSyncedVersion(std::max(version, synced_version_));
+  }
 
   [[nodiscard]] const WitnessSet& GetWitnesses() const { return record_.witnesses; }
   [[nodiscard]] const Ballot& GetBallot() const { return record_.ballot; }

@@ -256,6 +256,11 @@ void Witness::HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
     replica->table.ApplyChange(fact.id, fact.version,
                                fact.value.empty() ? nullptr : MemoryPayload::Copy(fact.value));
   }
+  // The value from the disk can be the watermark of release 0.7.0, which the owner may not have.
+  if (peer == frame.owner && frame.synced_version && session.watermark == FactVersion{} &&
+      frame.watermark != FactVersion{}) {
+    replica->table.SetSyncedVersion(*frame.synced_version);
+  }
   replica->table.AdvanceWatermark(frame.watermark);
   session.watermark = std::max(session.watermark, frame.watermark);
   log_.WaitUntilDurable(frame.sync_delay, [this, replica, written = session] {
