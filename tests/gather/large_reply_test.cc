@@ -35,6 +35,21 @@ TEST_F(StreamTest, LateLeadFillsItsPortWithFewGrantsAndNoLoss) {
   EXPECT_EQ(GetFabricCounters().port_drops, earlier_drop_count);
 }
 
+TEST_F(StreamTest, ReplyOfTwoBuffersNeedsOneGrantAndLosesNothing) {
+  constexpr size_t kReplyCount = 64;
+  reply_size = 260'000;
+  std::vector<ReplicaList> shards;
+  for (size_t index = 0; index < kReplyCount; ++index)
+    shards.push_back({static_cast<HostId>(1 + index % (2 * kShardCount))});
+  const GatherRequest request{.timeout = 1s, .shards = shards};
+  for (int index = 0; index < 20; ++index) ExpectComplete(Launch(request));
+  const uint64_t earlier_grant_count = GetLeadMetrics().grants_sent;
+  const uint64_t earlier_drop_count = GetFabricCounters().port_drops;
+  ExpectComplete(Launch(request));
+  EXPECT_LT(GetLeadMetrics().grants_sent - earlier_grant_count, 1.25 * kReplyCount);
+  EXPECT_EQ(GetFabricCounters().port_drops, earlier_drop_count);
+}
+
 TEST_F(StreamTest, RepliesEndOneByOne) {
   Observation& seen = LaunchLargeGather();
   cluster->RunFor(kShardCount / 2 * kReplyTime + 2ms);

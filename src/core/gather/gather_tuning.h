@@ -43,6 +43,9 @@ struct GatherTuning {
     double min_headroom_factor = 1.2;
     // It also reaches the minimum when other coflows wait for this much port time.
     std::chrono::duration<double> max_headroom_backlog = 2ms;
+    // Replies that will stream are requested together if they fit in this share of the memory
+    // quota.
+    double max_streamed_quota_share = 0.125;
     // A reply whose handler takes longer has missed the port time that was reserved for it.
     Duration min_slow_handler_time = 1ms;
     // A request that spans several datagrams sends this many bytes without a grant.

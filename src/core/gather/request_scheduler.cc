@@ -33,8 +33,20 @@ RequestScheduler::RequestScheduler(Ports& ports, const GatherRequest& request, S
   for (const uint64_t sort_key : sort_keys) order_.push_back(&shards[sort_key & 0xFFFF]);
 }
 
+// Large grants in requests can collide, so they need spare port time, and streams need none. But
+// requests with small grants all leave at once, so any one host must have room for their replies.
+bool RequestScheduler::ShouldStreamReplies() const {
+  const IngressPort::Limits& limits = ingress_.GetLimits();
+  if (limits.stream_size == 0) return false;
+  const double mean_size = GetMeanSize();
+  return mean_size > limits.queue_size &&
+         mean_size * CountUngranted() <=
+             kGatherTuning.requests.max_streamed_quota_share * services_.options.memory_quota_bytes;
+}
+
 uint32_t RequestScheduler::ComputeGrantSize() const {
   if (!IsSizeKnown()) return std::max(initial_grant_size_, kGatherTuning.requests.min_grant_bytes);
+  if (ShouldStreamReplies()) return GetDatagramCapacity();
   return std::min<uint64_t>(std::max<uint64_t>(kGatherTuning.requests.grant_factor * GetMeanSize(),
                                                kGatherTuning.requests.min_grant_bytes),
                             ingress_.GetLimits().window_size / 2);

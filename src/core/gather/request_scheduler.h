@@ -85,6 +85,8 @@ class RequestScheduler {
   [[nodiscard]] double GetMeanSize() const {
     return HasSample() ? sample_.GetMeanSize() : history_.GetReplySize().Get();
   }
+  // Whether the remaining replies should only announce themselves; see IngressPort::CanStream.
+  [[nodiscard]] bool ShouldStreamReplies() const;
   // The bytes to grant to each reply while the window has room, and while it is full.
   [[nodiscard]] uint32_t ComputeGrantSize() const;
   [[nodiscard]] uint32_t ComputeSmallGrantSize() const;

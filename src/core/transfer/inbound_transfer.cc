@@ -275,7 +275,7 @@ InboundTransfer::LostRanges InboundTransfer::FindLostRanges(uint64_t max_size) c
 bool InboundTransfer::CanStream(ServiceClass service_class) const {
   const IngressPort& port = GetPort();
   return group_.buffers_.keeps_whole_flows && !IsBackground(service_class) && !resend_range_ &&
-         (has_streamed_ || size_ - granted_size_ > port.GetLimits().window_size) &&
+         (has_streamed_ || size_ - granted_size_ > port.GetLimits().queue_size) &&
          port.CanStream(group_, charge_, sender_);
 }
 
