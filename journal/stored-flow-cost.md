@@ -66,8 +66,69 @@ In the simulator at 100 Mbps, `fanin`, `mixed` and `crossed` with `--api stored`
 |---|---|---|---|
 | 58, 18 | 56, 28 | 57, 42 | 56, 38 |
 
+## Wide coflows on slow machines
+
+On 2,000 daemons, gathers had 97% on time alone and 90% in `search`. Disks and shedding were not the cause: a packet costs a VM about 115 µs, and stored coflows sent 2.7 Receipts for each flow, in bursts.
+
+I counted the datagrams by their frames in the simulator, with the stored coflows of `search` on 504 hosts, a round trip of 3 ms, syncs of 2 ms and no shedding. *Noisy* is `jitter_us=1500`, `max_wake_up_delay_us=12000`, `datagram_cpu_us=30`,
+`max_steal_share=0.5`, `steal_period_us=10000` and `hosts_per_vm=8`. About 40% of the coflows then miss. *Saturated* has half the wake-up delay, no stolen time, and eight hosts with `slow_cpu_factor=45`.
+
+**A saturated host got three times its normal traffic,** and over half of the excess was Pings, Pongs and port probes. The [limits for each peer](probe-intervals.md) do not help, because each of 250 hosts has one flow to it, and sends about 12 datagrams for that.
+The lead also repeated each miss as a demotion, 30 times a second for 2 s, although no sender was left that P3 could concern.
+
+| Change | Datagrams that it saves, noisy |
+|---|---|
+| The release of a missed coflow sends no second Receipt | 0.4 for any flow |
+| A miss near the deadline is no demotion. Retries of a wide coflow double without the cap of 40 ms, and polls are spread over 2 ms for each host. Later rounds of a port search wait for a sixteenth of the fleet interval | Few, but with the first row 12.2 fell to 5.4 at a saturated host |
+| Receivers request absent Offers until the deadline, and acknowledge none. The spec says that every sender is listed, because otherwise only the sender can notice a loss | 0.95 for a shuffle's flow |
+| The lead tells each sender of a miss, once, in place of its receivers | 0.3 for a shuffle's flow |
+| The acknowledgement of a fan-out waits up to three retransmission timeouts for its Report, and the lead's repeated Offer recovers a lost Report | 0.15 Receipts, and 0.5 queries and responses |
+| A committed sealed manifest is the record that the `Read` of a miss needs ([K1705](bugs/bug-1705-delivered-flow-missing-after-crash.md)) | 1.1 for a fan-out's flow, and 0.9 wake-ups for syncs |
+| A synced receiver does not respond to a miss | 0.35 for a fan-out's flow |
+| Beside gathers, a fan-out's success waits up to 0.25 s for its release | 0.45 for a fan-out's flow |
+| Beside gathers, Receipts and misses leave at 4 a millisecond | None. Its effect on machines was not measured by itself |
+
+| Seed 1, without gathers | Before | After |
+|---|---|---|
+| Datagrams for a shuffle's flow, noisy | 3.8 | 2.1 |
+| For a fan-out's flow, of which 0.8 are heartbeats and probes | 13.8 | 11.5 |
+| For a flow of a saturated host; of the same host at its normal speed | 12.2; 3.9 | 3.5 |
+| Coflows from 100 ms on time beside the saturated hosts, % | 9 | 37 |
+
+On 800 daemons on 100 noisy VMs, most of these changes took the gathers of `search` from 65% on time to 82% and 84%, and its stored coflows from 100 ms from 6% and 2% to 30% and 39%. Those are single runs in turn, without and with shedding.
+
+### The chain
+
+A trace of 45 coflows with timeouts from 150 ms on such VMs, with only the first two changes. The times are means in ms, on the path of the last Report of a coflow that completed.
+
+| | Until `Send` | Sender's sync | To the receiver | Wait for a late confirmation | Its commit | Report | Lead's commit |
+|---|---|---|---|---|---|---|---|
+| Fan-out, 6 paths | 1 | 16 | 45 | 0 | 47 | 10 | 11 |
+| Shuffle, 15 paths | 29 | 28 | 22 | 14 | 19 | 11 | 10 |
+
+The median sync took 1.6 ms and the median commit 8, so each step is the tail of a slow machine. Only a fan-out's first sync is not: it writes the whole coflow, and took 24 ms on average.
+The lead now offers at once, and withholds the success until its copies are synced. A copy that fails then makes the coflow miss. In the noisy simulator with disks of 200 MB/s, the fan-outs from 100 ms
+went from 78.5%, 79.2% and 80.9% on time to 86.0%, 82.4% and 85.2%, and the median on quiet hosts from 24 to 18 ms.
+
+### What failed
+
+Percent on time under random loss, as the median of three seeds. The last two rows were measured before the last changes, which do not concern these retries.
+
+| | Fan-outs, 2%; 8% | With 3 ms | Shuffles, 2%; 8% | With 3 ms |
+|---|---|---|---|---|
+| Before | 99; 96 | 89; 63 | 100; 99 | 94; 78 |
+| Retries a whole acknowledgement delay apart, and requests for Offers at 1, 4 and 16 timeouts | 91; 33 | 78; 23 | 99; 83 | 91; 46 |
+| Both double from one timeout | 93; 44 | 81; 54 | 100; 97 | 95; 74 |
+| And a receiver repeats its Report if it may have responded before | 100; 95 | 85; 60 | | |
+
+So a lossy network with a long round trip still loses about 4 points. The faster retries gave back a part of the gain at a saturated host: 3.0 datagrams became 3.5.
+A flow that needs a grant cannot wait for a request, because only the response to its Offer tells it of a demotion. It repeats after 150 ms.
+
+The campaign's clusters are too small for wide coflows. So it also ran 3,180 seeds in a build in which two hosts count as wide. Three seeds failed, each with a coflow that is not wide even there.
+
 ## What stands in the way
 
-- **A fan-out needs three syncs and four datagrams of witnesses for each flow.** The lead knows every attempt, so its success could carry the manifests, and the receivers could commit theirs lazily.
-  That would remove one round trip and about 40% of the cost. But it needs a new recovery for a receiver that loses its disk in between, so it needs a model and campaigns of its own.
-- **A stored coflow has no replicas.** It waits for the slowest of 250 hosts, whose sync is a chain of at least five wake-ups. For a shuffle, the receiver could give a slow sender's second copy to another host. A fan-out needs the slow receiver's own disk.
+- **A fan-out needs three syncs and four datagrams of witnesses for each flow,** and its Offer, Report, Status and Receipt. The lead knows every attempt, so its success could carry the manifests, and the receivers could commit theirs lazily.
+  That would remove one round trip and about half of the datagrams. But it needs a new recovery for a receiver that loses its disk in between, so it needs a model and campaigns of its own.
+- **A shuffle's flow needs its Offer and its Receipt.** The Receipt has the receiver's log position, which is the [evidence](erasure-evidence.md) against a rollback, so the lead cannot send one for all receivers.
+- **A stored coflow has no replicas.** It waits for the slowest of 250 hosts at each step. For a shuffle, the receiver could give a slow sender's second copy to another host, which would save at most 42 of 145 ms. That has not been tried. A fan-out needs the slow receiver's own disk.
