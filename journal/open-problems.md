@@ -166,8 +166,7 @@ These come from reading the code, and have no test yet.
 - On a busy machine, three CPUs carried 75,000 flows of 20 KB a second, against 93,000 in 0.6.0, and used only 1.1 cores. That is undiagnosed.
 - **A cold flow through `coflowd` takes 0.96 of 0.6.0's CPU time,** against a target of 0.7. Its three wake-ups remain, and profile-guided optimization would gain 7%; see [daemon-exchange.md](daemon-exchange.md).
   An idle daemon uses about 2 ms of CPU time a second.
-- Replies of several MB all end at about the same time, and then cross the job's socket one after another. Granting them in sequence would hide that.
-- Through `coflowd`, a gather of 8 replies of 4 MB takes 71 ms, where 0.6.0 took 44 and 49 ms in undisturbed runs. That is undiagnosed.
+- A [streamed reply](large-replies.md) whose sender stalls, or is much slower than its link, costs drops or time. Replies of a few hundred KB take 1.1 times as long as in 0.6.0.
 - A `reload` of 2,000 hosts blocks the event loop for 1 to 2 ms, against a target of 1.
 - A shuffle of small flows writes 2.26 times its payload, against a target of 2.2; see [direct-log-writes.md](direct-log-writes.md#when-to-prewrite).
 
