@@ -25,6 +25,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kHostCount = 24;
+// Slow hosts cause hedges, and the exchange of outliers that a large cluster always has.
+constexpr uint32_t kSlowHostCount = 3;
+constexpr coflow::Duration kSlowReplyDelay = 100ms;
 constexpr size_t kMaxPayloadBytes = 4 << 20;
 // The run has a fixed amount of work, so that a slow machine gets a similar profile.
 constexpr coflow::Duration kTimeout = 20s;
@@ -42,13 +45,16 @@ std::span<const std::byte> GetPayloadBytes(size_t size) {
 
 struct TrainingRequest {
   uint64_t mean_reply_bytes = 0;
-  std::array<char, 192> padding{};
+  bool has_slow_hosts = false;
+  std::array<char, 191> padding{};
 };
 
-void HandleRequest(const coflow::Request& request) {
+void HandleRequest(coflow::Client& client, const coflow::Request& request) {
   TrainingRequest body;
   std::memcpy(&body, request.GetPayload().GetBytes().data(), sizeof body);
-  request.Reply(GetPayloadBytes(body.mean_reply_bytes * (2 + request.GetShardIndex() % 5) / 4));
+  const auto reply = GetPayloadBytes(body.mean_reply_bytes * (2 + request.GetShardIndex() % 5) / 4);
+  if (!body.has_slow_hosts || client.GetHostId() >= kSlowHostCount) return request.Reply(reply);
+  client.RunAt(coflow::Clock::now() + kSlowReplyDelay, [request, reply] { request.Reply(reply); });
 }
 
 // The ports are below the kernel's ephemeral range, on a random address of 127.0.0.0/8.
@@ -113,7 +119,8 @@ class TrainingCluster {
                                              {.cluster_file = cluster_file,
                                               .host = name,
                                               .data_directory = directory / name})));
-      Unwrap(clients_.back()->Serve("training", HandleRequest));
+      coflow::Client& client = *clients_.back();
+      Unwrap(client.Serve("training", std::bind_front(HandleRequest, std::ref(client))));
     }
   }
 
@@ -133,6 +140,8 @@ class TrainingCluster {
       for (const std::future<void>& end : ends) end.wait();
     }
   }
+
+  void SetSlowHosts(bool has_slow_hosts) { has_slow_hosts_ = has_slow_hosts; }
 
   void RunStoredCoflows(int count, uint32_t flow_count, size_t flow_bytes) {
     for (int index = 0; index < count; ++index) {
@@ -163,12 +172,12 @@ class TrainingCluster {
 
   // A missed gather is part of the training.
   std::future<void> StartGather(coflow::Client& lead, uint32_t shard_count, uint64_t reply_bytes) {
-    const TrainingRequest request{reply_bytes};
+    const TrainingRequest request{reply_bytes, has_slow_hosts_};
     coflow::GatherOptions options{.service = "training",
                                   .request = std::as_bytes(std::span(&request, 1)),
                                   .timeout = reply_bytes < 100'000 ? 900ms : kTimeout};
     const uint32_t first_host = random_() % kHostCount;
-    const uint32_t replica_count = random_() % 2 == 0 ? 1 : 3;
+    const uint32_t replica_count = has_slow_hosts_ || random_() % 2 == 0 ? 3 : 1;
     options.shards.resize(shard_count);
     for (uint32_t shard = 0; shard < shard_count; ++shard) {
       for (uint32_t replica = 0; replica < replica_count; ++replica)
@@ -186,6 +195,7 @@ class TrainingCluster {
   }
 
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run has the same work.
+  bool has_slow_hosts_ = false;
   std::vector<std::unique_ptr<Daemon>> daemons_;
   std::vector<std::unique_ptr<coflow::Client>> clients_;
 };
@@ -200,11 +210,13 @@ int main(int argc, char** argv) try {
   setrlimit(RLIMIT_NOFILE, &limit);
   for (const int mtu : {1500, 9000}) {
     TrainingCluster cluster(argv[1], std::filesystem::path(argv[2]) / std::to_string(mtu), mtu);
-    cluster.RunGathers(1000, 1, kHostCount, 100, 20'000);
+    cluster.RunGathers(700, 1, kHostCount, 100, 20'000);
     cluster.RunGathers(30, 8, 2 * kHostCount, 100, 4'000);
     cluster.RunGathers(2, 1, 4, 500'000, 2'000'000);
     cluster.RunStoredCoflows(60, kHostCount, 2'000);
     cluster.RunStoredCoflows(2, 4, 1 << 20);
+    cluster.SetSlowHosts(true);
+    cluster.RunGathers(300, 1, kHostCount, 100, 20'000);
   }
 } catch (const std::exception& exception) {
   std::cerr << "profile_trainer: " << exception.what() << '\n';
