@@ -44,7 +44,7 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
   build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean \
   build-releases test-known-issues install-dask test-go lint-go build-go-benchmarks java test-java \
-  lint-java
+  lint-java check-includes
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -171,6 +171,15 @@ deb:
 	@$(INSTALL_PACKAGES) build python grpc java deb
 	JOBS=$(JOBS) packaging/build-deb.sh
 
+# A unity build does not show that each source includes what it uses.
+check-includes: UNITY := OFF
+check-includes:
+	@$(INSTALL_PACKAGES) build python grpc java
+	$(call configure,build-includes,$(ALL_OPTIONS) -DCOFLOW_BUILD_TESTS=OFF -DCMAKE_BUILD_TYPE=None \
+	  -DCMAKE_CXX_FLAGS=-DNDEBUG)
+	cmake --build build-includes -j $(JOBS) \
+	  --target coflow coflowd coflow-grpc coflow_shared coflow_java coflow_python
+
 check-install: deb
 	@$(INSTALL_PACKAGES) grpc-test go
 	JOBS=$(JOBS) PYTHON=$(PYTHON) packaging/check-install.sh
@@ -186,7 +195,7 @@ build-promtool/usr/bin/promtool:
 	cd build-promtool && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .
 
 clean:
-	rm -rf build build-dask build-deb build-fuzz build-promtool build-release-* build-sanitize-* \
-	  build-wheel dist
+	rm -rf build build-dask build-deb build-fuzz build-includes build-promtool build-release-* \
+	  build-sanitize-* build-wheel dist
 
 COMMA := ,
