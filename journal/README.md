@@ -39,6 +39,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [The CPU time of a gather's flow](gather-cpu.md)
 - [A shard runs a call to completion](run-to-completion.md)
 - [What a cold shard waits for](working-set.md)
+- [A profile-guided build, and what is left of a cold call](profile-guided-build.md)
 - [The lead's data path](lead-data-path.md)
 - [Replies that overflow the lead's socket](socket-overflow.md)
 - [Batches of requests](request-batches.md)

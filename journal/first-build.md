@@ -52,7 +52,7 @@ A fresh clone of 43e4e3a with the packages already installed, on two CPUs that o
 `.ci/run` had grown to 30 minutes on 32 CPUs. The builds and tests above suggest about 10 minutes of work for each CPU, so the rest
 must be serial: links with LTO, the Dask tests, the longest tests under the sanitizers, and the packaging. The script now runs four
 sequences of builds at once, and then two of tests. Running all steps at once was rejected, because a test under TSan has timed out on a
-loaded machine. The Debian packages are still compiled file by file, since that is the only check that each source includes what it uses.
+loaded machine. The Debian packages were still compiled file by file, since that was the only check that each source includes what it uses; [`make check-includes` now is](profile-guided-build.md).
 
 That schedule still ran 32 tests beside the Dask tests, and one sequence took 780 s while the other ran its Dask tests one by one in 615 s. A run failed when a test of 40 simulated
 seeds, which took 298 s under TSan here, passed its timeout of 300 s. Those tests now have five seeds each, and the timeout under the sanitizers is 900 s, seven times the

@@ -194,7 +194,7 @@ class TrainingCluster {
     return end->get_future();
   }
 
-  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): every run has the same work.
+  std::mt19937_64 random_{1};  // Every run has the same work.
   bool has_slow_hosts_ = false;
   std::vector<std::unique_ptr<Daemon>> daemons_;
   std::vector<std::unique_ptr<coflow::Client>> clients_;
