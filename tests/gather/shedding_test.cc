@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "core/port/overload_controller.h"
 #include "sim/cluster.h"
 #include "wire/frames.h"
 
@@ -256,6 +257,35 @@ TEST_F(SheddingTest, LeadsWithFewGathersShareOneController) {
   for (HostId host = 4; host < 204; ++host) load.leads.push_back(host);
   Run(4s, 2s);
   EXPECT_GT(load.complete_count, 0.7 * 2 * kCapacity);
+}
+
+TEST(OverloadControllerTest, LongQueueAtManyLeadsStartsTheSharedThresholdWithoutExpiries) {
+  OverloadController own(HostRole::kLead);
+  Time now(1s);
+  own.AddSample(now, {.delay = 2ms, .timeout = 100ms}, {});
+  OverloadController shared = own.CopyEvidence();
+  for (int count = 0; count < 30; ++count) {
+    now += 10ms;
+    own.AddSample(now, {.delay = 90ms, .timeout = 100ms}, {});
+    shared.ConfirmEvidence(now, {.delay = 90ms, .timeout = 100ms}, {});
+  }
+  EXPECT_FALSE(own.IsShedding(now));
+  EXPECT_TRUE(shared.IsShedding(now));
+}
+
+TEST(OverloadControllerTest, ConcurrencyLimitEndsUnderJitterWithoutAQueue) {
+  OverloadController controller(HostRole::kLead);
+  Time now(1s);
+  const auto add_sample = [&](Duration delay, double running_count) {
+    now += 1ms;
+    controller.AddSample(now, {.delay = delay, .timeout = 100ms, .transport_delay = delay},
+                         {.running_count = running_count, .sampled_running_count = 30});
+  };
+  add_sample(5ms, 30);
+  for (int count = 0; count < 1000 && !controller.IsShedding(now); ++count) add_sample(60ms, 300);
+  ASSERT_TRUE(controller.IsShedding(now));
+  for (int count = 0; count < 20'000; ++count) add_sample(count % 2 == 0 ? 4ms : 40ms, 30);
+  EXPECT_FALSE(controller.IsShedding(now));
 }
 
 TEST_F(SheddingTest, NewLeadsShedAtAQueueThatAnotherServiceHasLeft) {

@@ -231,10 +231,12 @@ void LoadShedder::AddRemoteSample(ServiceId id, Service& service, const DelaySam
   const OverloadController* shared =
       followed != nullptr ? followed : table_.FindRemoteEvidence(scope);
   if (shared == nullptr) return;
-  LeadLoad shared_load = load;
-  if (followed == nullptr) shared_load.running_count = 0;  // One lead's surge must not start it.
   OverloadController updated = *shared;
-  updated.AddSample(now, sample, shared_load);
+  if (followed != nullptr) {
+    updated.AddSample(now, sample, load);
+  } else {
+    updated.ConfirmEvidence(now, sample, load);
+  }
   table_.Publish(scope, updated);
 }
 
@@ -248,12 +250,12 @@ void LoadShedder::AddLeadSample(ServiceId id, Service& service, const DelaySampl
   OverloadController& own = service.controller;
   const bool was_shedding = own.IsShedding(now);
   own.AddSample(now, sample, load);
-  if (!was_shedding && !own.IsShedding(now)) return;
-  table_.Publish({id.first, id.second, HostRole::kLead, services_.options.host}, own);
+  if (was_shedding || own.IsShedding(now))
+    table_.Publish({id.first, id.second, HostRole::kLead, services_.options.host}, own);
   // To a lead, a queue before its own socket looks like one at all of its hosts. So it shares only
   // the evidence, and the samples of other leads start the threshold or refute it.
   const ThresholdScope shared_scope{id.first, id.second, HostRole::kLead};
-  if (!was_shedding &&
+  if (!was_shedding && (own.IsShedding(now) || (sample.has_expired && own.HasLongQueue())) &&
       (lead_time <= remote.delay || AreHostsLate(own, remote.delay, own.GetTimeout())) &&
       !table_.IsCirculating(shared_scope)) {
     table_.Publish(shared_scope, own.CopyEvidence());

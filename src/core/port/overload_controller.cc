@@ -131,7 +131,8 @@ double OverloadController::ComputeThreshold(Time now, Duration timeout,
   return *threshold_ - std::min(penalty, kOverloadTuning.max_depth);
 }
 
-void OverloadController::AddSample(Time now, const DelaySample& sample, const LeadLoad& load) {
+void OverloadController::Update(Time now, const DelaySample& sample, const LeadLoad& load,
+                                bool needs_expiry) {
   const OverloadTuning& tuning = kOverloadTuning;
   if (sample.has_expired && sample.delay <= baseline_) return;
   // The expiries of shorter timeouts say nothing against the first delay that is known.
@@ -157,7 +158,7 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
         std::clamp(1.0 * *sample.transport_delay / (sample.delay - baseline_), 0.0, 1.0);
     transport_share_ += (share - transport_share_) * tuning.max_sample_weight;
   }
-  const bool is_overloaded = sample.has_expired && HasLongQueue();
+  const bool is_overloaded = (sample.has_expired || !needs_expiry) && HasLongQueue();
   expired_share_ += ((is_overloaded ? 1 : 0) - expired_share_) * ComputeWeight(elapsed, 1);
   if (threshold_) {
     MoveThreshold(std::min(elapsed, 1.0), sample, load);
@@ -205,12 +206,18 @@ void OverloadController::UpdateBaseline(double elapsed, const DelaySample& sampl
   const OverloadTuning& tuning = kOverloadTuning;
   if (baseline_ == Duration::zero())
     baseline_ = std::min(sample.delay, Scale(timeout_, tuning.max_late_baseline));
+  // A concurrency limit follows the mean delay. With a baseline from its fastest samples alone, the
+  // transport's jitter would be a queue, and the limit would never end.
+  const double smoothing = threshold_ && IsOfLead() && IsTransportQueue()
+                               ? tuning.baseline_smoothing * ComputeCountShare(running_count_)
+                               : 0;
+  const Duration delay = sample.delay + Scale(standing_delay_ - sample.delay, smoothing);
   const bool is_unqueued =
-      sample.delay < baseline_ || sample.threshold < sample.rank_bound - tuning.max_depth;
+      delay < baseline_ || sample.threshold < sample.rank_bound - tuning.max_depth;
   const double window = is_unqueued  ? tuning.baseline_fall_window
                         : threshold_ ? tuning.shedding_baseline_rise_window
                                      : tuning.baseline_rise_window;
-  baseline_ += Scale(std::min(sample.delay, Scale(sample.timeout, tuning.max_baseline)) - baseline_,
+  baseline_ += Scale(std::min(delay, Scale(sample.timeout, tuning.max_baseline)) - baseline_,
                      ComputeWeight(elapsed, window));
 }
 

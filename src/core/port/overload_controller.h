@@ -69,7 +69,15 @@ class OverloadController {
   // The same queue without a threshold, which further samples must start.
   [[nodiscard]] OverloadController CopyEvidence() const;
 
-  void AddSample(Time now, const DelaySample& sample, const LeadLoad& load);
+  void AddSample(Time now, const DelaySample& sample, const LeadLoad& load) {
+    Update(now, sample, load, /*needs_expiry=*/true);
+  }
+  // The same for the evidence that all leads share. One lead's surge does not start it. But a long
+  // queue at one lead after another needs no expiries, most of which their plans hide as demotions.
+  void ConfirmEvidence(Time now, const DelaySample& sample, LeadLoad load) {
+    load.running_count = 0;
+    Update(now, sample, load, /*needs_expiry=*/false);
+  }
   // Continues from another lead's `state`, which dates from `update_time` on this host's clock.
   void SetState(const ControllerState& state, Time update_time);
   [[nodiscard]] ControllerState GetState() const;
@@ -110,6 +118,7 @@ class OverloadController {
   [[nodiscard]] bool IsOfLead() const { return role_ == HostRole::kLead; }
   [[nodiscard]] double ComputeTarget(const LeadLoad& load) const;
   [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
+  void Update(Time now, const DelaySample& sample, const LeadLoad& load, bool needs_expiry);
   void Initialize(Time now, const DelaySample& sample);
   void UpdateStandingDelay(Duration interval, const DelaySample& sample, const LeadLoad& load);
   // In these two, `elapsed` is in time units.

@@ -32,6 +32,8 @@ struct OverloadTuning {
   double baseline_fall_window = 1;
   double baseline_rise_window = 12;
   double shedding_baseline_rise_window = 30;
+  // The weight of the mean delay in a busy lead's samples of the baseline.
+  double baseline_smoothing = 0.5;
 
   // Shedding starts if queries expire at this queueing for this share of the last time unit...
   double start_queueing = 0.5;
