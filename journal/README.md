@@ -34,6 +34,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [The age of a grant, and one model of a peer's clock](grant-expiry.md)
 - [Relays, retries, hedges and expiring grants](gather-hedging.md)
 - [The client's side of a gather](gather-client.md)
+- [The latency of a gather on a busy machine](gather-latency.md)
 - [Where a service's handler runs](blocking-handlers.md)
 - [The embedded node](embedded-node.md)
 - [The CPU time of a gather's flow](gather-cpu.md)

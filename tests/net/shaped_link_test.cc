@@ -1,6 +1,7 @@
 // The shaped link over real sockets. Rates are tested in virtual time, in port_test.cc.
 #include <thread>
 
+#include "base/queues.h"
 #include "net/test_host.h"
 
 namespace coflow {
