@@ -107,8 +107,9 @@ A trace of 45 coflows with timeouts from 150 ms on such VMs, with only the first
 | Shuffle, 15 paths | 29 | 28 | 22 | 14 | 19 | 11 | 10 |
 
 The median sync took 1.6 ms and the median commit 8, so each step is the tail of a slow machine. Only a fan-out's first sync is not: it writes the whole coflow, and took 24 ms on average.
-The lead now offers at once, and withholds the success until its copies are synced. A copy that fails then makes the coflow miss. In the noisy simulator with disks of 200 MB/s, the fan-outs from 100 ms
+The lead could offer at once, and withhold the success until its copies are synced. In the noisy simulator with disks of 200 MB/s, the fan-outs from 100 ms
 went from 78.5%, 79.2% and 80.9% on time to 86.0%, 82.4% and 85.2%, and the median on quiet hosts from 24 to 18 ms.
+But a sealed manifest would then name a copy that may not exist, and a copy that fails would make the coflow miss. So that is only [a patch](../lab/experiments/offer-before-sync.patch).
 
 ### What failed
 

@@ -176,26 +176,6 @@ TEST_F(WideCoflowTest, ReadOfAMissedFanOutNeedsNoSecondCommit) {
   EXPECT_THAT(datagram_times, testing::IsEmpty());
 }
 
-TEST_F(WideCoflowTest, LeadOfAFanOutOffersItsFlowsWhileItSyncsTheirCopies) {
-  GetHost(0).GetDisk().SetOptions({.sync_latency = 50ms});
-  RecordDatagrams<ReportFrame>();
-  const Coflow coflow = StartCoflow(CreateFanOut());
-  cluster->RunFor(30ms);
-  EXPECT_EQ(datagram_times.size(), kLeafCount);
-  // No witness gets the success before the copies are synced.
-  datagram_times.clear();
-  RecordDatagrams<WitnessWriteFrame>(
-      [](const SimulatedDatagram& datagram) { return datagram.source == 0; });
-  cluster->RunFor(19ms);
-  EXPECT_THAT(datagram_times, testing::IsEmpty());
-  ExpectOnTime(coflow);
-}
-
-TEST_F(WideCoflowTest, FanOutWhoseLeadCannotSyncItsCopiesMisses) {
-  GetHost(0).GetDisk().SetOptions({.sync_latency = 1s});
-  ExpectMiss(StartCoflow(CreateFanOut()));
-}
-
 TEST_F(WideCoflowTest, LeadOfAFanOutRecoversALostReport) {
   DropFrames<ReportFrame>(3,
                           [](const ReportFrame& frame) { return frame.state.synced_flow_count; });

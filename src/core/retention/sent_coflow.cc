@@ -162,13 +162,8 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   } else if (!IsBulk(spec) || grant.size == flow.GetSize()) {
     ExtendCopy(flow, grant.size);
     const bool may_wait = grant.size == flow.GetSize() || spec.timeout >= kMinCopyWaitTimeout;
-    if (flow.is_copy_pending && flow.GetSize() <= kMaxLoggedFlowBytes) {
-      flow.is_copy_awaited_by_lead =
-          flow.is_in_memory && !sender_.log_.GetStore().GetFlowWriteError() &&
-          sender_.lead_.AddUnsyncedCopy(GetKey(), request.receiver, request.flow_id);
-      if (may_wait && !flow.is_copy_awaited_by_lead)
-        grant.delay += std::min(spec.timeout / 4, kMaxCopyWait);
-    }
+    if (may_wait && flow.is_copy_pending && flow.GetSize() <= kMaxLoggedFlowBytes)
+      grant.delay += std::min(spec.timeout / 4, kMaxCopyWait);
   }
   flow.Announce(grant);
 }
@@ -244,8 +239,6 @@ void SentCoflow::ExtendCopy(SentFlow& flow, uint64_t granted_size) {
 void SentCoflow::HandleCopyEnd(SentFlow& flow) {
   flow.is_copy_pending = false;
   flow.has_copy_ended = true;
-  if (std::exchange(flow.is_copy_awaited_by_lead, false))
-    sender_.lead_.RemoveUnsyncedCopy(GetKey(), IsCopied(flow));
   SpillFlow(flow);
   if (flow.state == SendState::kQueued && flow.GetState() == OutboundTransferState::kDelayed &&
       !IsOver()) {
@@ -401,7 +394,7 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
 
 Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) {
   auto& flow = static_cast<SentFlow&>(transfer);
-  OfferFrame frame{GetKey(), flow.GetAttempt(), granted_size, std::nullopt, CanConfirmCopy(flow)};
+  OfferFrame frame{GetKey(), flow.GetAttempt(), granted_size, std::nullopt, IsCopied(flow)};
   if (flow.state == SendState::kQueued) {
     SetState(flow.state, SendState::kOffered);
     flow.needs_confirmation = !spec.recomputable && !frame.is_copied;
@@ -476,8 +469,8 @@ void SentCoflow::RepeatOffer(SentFlow& flow) {
   if (flow.state == SendState::kAcknowledged || services_.now > payload_expiry || IsOver() ||
       (services_.now > earliest_deadline && !spec.finish_late)) {
     return transmitter.SendWithPayload(
-        receiver, kControlQueue,
-        OfferFrame{GetKey(), flow.GetAttempt(), 0, spec, CanConfirmCopy(flow)}, {});
+        receiver, kControlQueue, OfferFrame{GetKey(), flow.GetAttempt(), 0, spec, IsCopied(flow)},
+        {});
   }
   // Only a large Offer can exceed the path's MTU. A full port drops Offers too, and the probes of
   // all their senders would keep it full, so they wait for more losses than a burst causes.
@@ -672,7 +665,6 @@ void SentCoflow::AnswerRequests(SentFlow& flow, const NodeReply& reply) {
 void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy) {
   AnswerRequests(flow, reply);
   if (flow.is_in_memory) sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
-  if (flow.is_copy_awaited_by_lead) sender_.lead_.RemoveUnsyncedCopy(GetKey(), /*is_synced=*/false);
   CancelCopy(flow);
   EraseMovedCopies(flow);
   if (!keeps_copy || HasTemporaryCopy(flow)) sender_.copies_.EraseCopy(flow.GetCopyId());

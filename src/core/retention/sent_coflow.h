@@ -50,14 +50,13 @@ struct SentFlow : OutboundTransfer {
   Time progress_time = send_time;  // The last event after which a result can still be expected.
   SendState state = SendState::kQueued;
   bool is_in_memory;
-  bool is_spilled = false;               // The source is now in this host's store.
-  bool has_copy_ended = false;           // This Send's copy is synced, or has failed.
-  bool is_copied_here = false;           // Otherwise only SpillFlow makes a copy on this host.
-  bool is_source_changed = false;        // The copy has failed its checksum.
-  bool is_copy_pending = false;          // This Send has yet to produce the second copy.
-  bool is_copy_awaited_by_lead = false;  // See LedCoflow::AddUnsyncedCopy.
-  bool needs_confirmation = false;       // The first Offer preceded the sync of that copy.
-  bool is_unscheduled = false;           // That Offer let the whole flow leave without a grant.
+  bool is_spilled = false;          // The source is now in this host's store.
+  bool has_copy_ended = false;      // This Send's copy is synced, or has failed.
+  bool is_copied_here = false;      // Otherwise only SpillFlow makes a copy on this host.
+  bool is_source_changed = false;   // The copy has failed its checksum.
+  bool is_copy_pending = false;     // This Send has yet to produce the second copy.
+  bool needs_confirmation = false;  // The first Offer preceded the sync of that copy.
+  bool is_unscheduled = false;      // That Offer let the whole flow leave without a grant.
   // An earlier Send made the copy, or an earlier incarnation of the receiver may have stored the
   // flow.
   bool is_copy_shared = false;
@@ -146,10 +145,6 @@ class SentCoflow final : public OutboundGroup {
   void ConfirmCopy(SentFlow& flow);
   // Whether this host has synced a second copy.
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
-  // Whether an Offer confirms the copy.
-  [[nodiscard]] bool CanConfirmCopy(const SentFlow& flow) const {
-    return flow.is_copy_awaited_by_lead || IsCopied(flow);
-  }
   // Whether only SpillFlow copies the flow on this host. That copy ends with the Send at the
   // latest.
   [[nodiscard]] bool HasTemporaryCopy(const SentFlow& flow) const {

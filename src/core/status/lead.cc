@@ -360,15 +360,6 @@ void Lead::PrepareOffer(CoflowKey key, HostId receiver) {
   if (LedCoflow* coflow = FindCoflow(key)) coflow->ContactReceiver(receiver);
 }
 
-bool Lead::AddUnsyncedCopy(CoflowKey key, HostId receiver, FlowId flow_id) {
-  LedCoflow* coflow = FindCoflow(key);
-  return coflow != nullptr && coflow->AddUnsyncedCopy(receiver, flow_id);
-}
-
-void Lead::RemoveUnsyncedCopy(CoflowKey key, bool is_synced) {
-  if (LedCoflow* coflow = FindCoflow(key)) coflow->RemoveUnsyncedCopy(is_synced);
-}
-
 void Lead::RecordOutcomes() {
   for (const CoflowKey key : ended_keys_) {
     if (LedCoflow* coflow = FindCoflow(key)) coflow->RecordEnding();

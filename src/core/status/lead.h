@@ -43,9 +43,6 @@ class Lead {
   void HandleClockChange();
   // Lets the receiver's flow list share a datagram with this host's first Offer to it.
   void PrepareOffer(CoflowKey key, HostId receiver);
-  // See LedCoflow.
-  bool AddUnsyncedCopy(CoflowKey key, HostId receiver, FlowId flow_id);
-  void RemoveUnsyncedCopy(CoflowKey key, bool is_synced);
   // Reports the coflows that have ended. Call once this host's receiver has named its late flows.
   void RecordOutcomes();
 

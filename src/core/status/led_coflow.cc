@@ -308,22 +308,6 @@ void LedCoflow::ContactReceiver(HostId receiver) {
   if (!participants_.contains(receiver)) SendList(receiver, 0);
 }
 
-// A wide coflow is short, so no later incarnation can decide on a success without the copy.
-bool LedCoflow::AddUnsyncedCopy(HostId receiver, FlowId flow_id) {
-  if (state_ != LeadState::kRunning || !IsWide(spec_) || HasWideFanIn(spec_) || spec_.finish_late ||
-      std::ranges::count(list_.GetFlows(receiver), flow_id, &ListedFlow::id) == 0) {
-    return false;
-  }
-  ++unsynced_copy_count_;
-  return true;
-}
-
-void LedCoflow::RemoveUnsyncedCopy(bool is_synced) {
-  if (state_ != LeadState::kRunning) return;
-  if (!is_synced) return DecideMissed(MissReason::kFlowFailed);
-  if (--unsynced_copy_count_ == 0) Decide();
-}
-
 bool LedCoflow::IsSynced(HostId receiver) const {
   const auto found = participants_.find(receiver);
   return found != participants_.end() &&
@@ -485,8 +469,7 @@ void LedCoflow::Decide() {
   const Time now = services.now;
   const bool is_running = state_ == LeadState::kRunning;
   if (unsynced_count_ > 0) sync_time_ = kNever;
-  const bool is_synced = is_running && unsynced_count_ == 0 && unsynced_copy_count_ == 0 &&
-                         !HasLostMove() && ConfirmReceivers();
+  const bool is_synced = is_running && unsynced_count_ == 0 && !HasLostMove() && ConfirmReceivers();
   // A decision to complete must leave time for its commit. But only the true deadline makes a
   // coflow that is already synced late.
   const Time cutoff = deadline_ - lead_.timing_.GetAnnouncementDelay(spec_);

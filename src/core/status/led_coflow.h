@@ -81,10 +81,6 @@ class LedCoflow {
   void HandleClockChange();
   // Sends the start of the list, unless `receiver` has had it.
   void ContactReceiver(HostId receiver);
-  // Returns true if this host may confirm its copy of the flow before the sync. The coflow then
-  // succeeds only after RemoveUnsyncedCopy, and misses unless `is_synced`.
-  bool AddUnsyncedCopy(HostId receiver, FlowId flow_id);
-  void RemoveUnsyncedCopy(bool is_synced);
   void HandleDrain();
   void RecordEnding();
 
@@ -224,7 +220,6 @@ class LedCoflow {
   absl::btree_map<HostId, Participant> participants_;
   size_t unready_count_ = 0;
   size_t unsynced_count_ = 0;
-  size_t unsynced_copy_count_ = 0;
   Time sync_time_ = kNever;  // See ConfirmReceivers.
   bool is_egress_ready_ = false;
   std::unique_ptr<Outages> outages_;  // Null until the first.
