@@ -97,3 +97,8 @@ and only on 2,000 hosts does a gather meet a small part of the slow ones.
 
 The last shard of a gather is usually a hedge. Do earlier or double hedges, or a lower threshold for outliers, shorten the tail on machines, and which changes to the stored coflows shorten their bursts?
 A machine's load is the same with 800 hosts on 100 VMs, where a gather still meets only a part of the machines, so the variants run there.
+
+## The eighth question
+
+Stored coflows now send half as many packets, one slow lead no longer starts the shedding of all, and the build is profile-guided. Each was measured on at most 800 hosts, mostly in single runs.
+What do they gain together on 2,000, in three runs in turn with 0.7.0 and bare UDP, and where does the time go now? Retries of bulk now back off for up to 16 s in a fleet of that size, which no smaller one shows. Does the shuffle of 80 GB still complete?
