@@ -93,7 +93,7 @@ The simulator shed nothing either, until 80% of each socket's delay was hidden f
 2. **States that grew younger,** which is [K2045](bugs/bug-2045-threshold-circulates-after-expiry.md). The stored coflows were shed by the thresholds of a few slow hosts, whose first, deepest states kept coming back.
 
 Passing on evidence had failed before, because only slow samples were passed on. Now the shared controller circulates without a threshold from the first lead's evidence on, and every other lead adds its samples, fast or slow.
-The newest state wins, so the surviving chain of samples is a random one, and it must meet the usual conditions of a start. The frames are unchanged.
+The newest state wins, so the surviving chain of samples is a random one. The frames are unchanged.
 
 | 504 simulated hosts, `search`, three replicas, stalls and slow wake-ups, seed 1 | Gathers on time | Shed | Stored coflows shed |
 |---|---|---|---|
@@ -103,6 +103,35 @@ The newest state wins, so the surviving chain of samples is a random one, and it
 | **Other leads must confirm the evidence** | 73.5 | 0.7 | 0.6 |
 
 What is still shed are the slow leads' own queries. The first cache of the states that a host has heard was direct-mapped. In 3 of 12 seeds two states evicted each other and circulated for ever, so it is now an exact set.
+
+**The first version lost a quarter of the goodput in a moderate overload,** which no test showed. The busy leads' early starts had been what started the shedding there, because the other leads' plans turn most expiries into demotions.
+These are 160 simulated hosts with `search`, three replicas and 150 µs a datagram; means of seeds 1 to 3 over 6 s. *Noisy* is the fleet above, in percent of the gathers shed.
+
+| The shared threshold starts | On time at 3 times the rate | At 5 times | Noisy |
+|---|---|---|---|
+| With any lead's own | 66.0 | 48.9 | 6.5 |
+| When other leads' expiries confirm a lead's own start | 61.4 | 36.6 | 1.1 |
+| The same, from a lead's first expiry in a long queue | 64.3 | 45.1 | 1.2 |
+| **And a queueing of 50% confirms it without expiries** | 65.6 | 51.5 | 1.2 |
+| The same with 30% | 68.6 | 51.3 | 13.6 |
+
+On machines, the first version shed 5.3% of the gathers of 800 daemons on a noisy cluster, and 0.1% once the stored coflows had become cheaper. Its goodput held at five times the rate.
+
+### `every-cpu`
+
+A trace shows the shared threshold swinging by a factor of e to either side, with a period of 0.3 to 0.5 s. It holds a delay of 30 ms, while the closed loop reaches the capacity with larger batches. The first 0.5 s of a surge are lost.
+These are means of the goodput on processes, with six clusters at a time on one machine. Single runs differ by 15 points, and the two groups ran on different machines.
+
+| Build | Runs | 2, 5 and 10 times the capacity |
+|---|---|---|
+| 0.6.0 | 12 | 62, 50, 39 |
+| The rules of 0.7.0 | 6 | 63, 51, 38 |
+| The first version | 6 | 59, 45, 33 |
+| The first version, with the later changes to the gathers' path | 9 | 79, 64, 48 |
+| With the earlier evidence, a smoothed baseline and no count penalty for a host's new threshold | 9 | 81, 62, 47 |
+| Also an offset of 0.07 in the integral term's logarithm | 9 | 83, 69, 55; but two runs had only 60% on time 1 s after the overload |
+
+Half the integral gain, half the proportional gain and the whole target for the transport gained nothing beyond the noise, or also recovered late. The oscillation remains.
 
 ## What remains of K20
 
@@ -115,3 +144,16 @@ Seed 21015 of the performance campaign has 15% on time, against 41% without shed
 | The same only for a busy lead | 32.4 | The baselines of two users drift apart, and one gets 284 gathers against 1,223 |
 
 None was kept. The last is `lab/experiments/slow-baseline-fall.patch`.
+
+Of the campaign's seeds 9000 to 9250 and 9300 to 9400, 22 shed. In seed 9025 one burst starts a concurrency limit, which then sheds half of the gathers for 8 s although none expires: the mean delay is 18 ms, and the baseline has sunk to 9.
+
+| Change | Seed 9025; 95.7 without shedding | Seed 9369; 83.0 | Cost |
+|---|---|---|---|
+| None | 48.6 | 79.1 | |
+| A target that rises to 25% with the running count | 87.0 | | Users' shares: two tests fail |
+| The baseline's samples are half the mean delay | 85.6 | 79.1 | The baselines of two users drift apart, in 5 of 10 seeds against 2 |
+| **The same, only for a lead's queue in the transport** | 86.1 | 79.1 | |
+| No count penalty until a lead has updated a host's new threshold | | 79.9 | With the smoothing for hosts too, `sender-cpu` on processes fell from 87 to 69 |
+| That, and a sample after a long interval replaces the mean | | 81.5 | More admitted misses at overloaded workers |
+
+With all of this section's changes, the 22 seeds have 60.5% on time, against 58.1% before and 58.7% without shedding. Seed 21015 fell from 27 to 12, against 41 without shedding, and seed 9206 from 67 to 57.

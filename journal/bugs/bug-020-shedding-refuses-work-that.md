@@ -33,4 +33,7 @@ The shedding for single slow hosts on a noisy fleet had another cause, which is 
 
 With [short timeouts shed first](../mixed-overload.md), seed 21015 has 32% on time against 38% without shedding, and seed 9369 still loses 3.6 points. A baseline that follows the mean delay did not help.
 
+A busy lead's baseline now includes half of its mean delay, which took seed 9025 from 48% on time to 86%, against 96% without shedding. Seed 21015 now has 12% against 41%.
+In seed 9369, a host starts its threshold with a running count of 0, so busy leads shed 99.9% of its gathers, and get no sample for 600 ms. Two fixes for that [cost more in real overloads](../needless-shedding.md#what-remains-of-k20).
+
 **Tests**: `tests/reproductions/gather/shedding_refuses_feasible_gathers.py`, expected to fail.

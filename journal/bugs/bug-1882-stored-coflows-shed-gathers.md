@@ -9,6 +9,6 @@ Severity: failed queries
 
 **Cause** It was not the stored coflows, but the skew of `search`. Its busiest leads have enough samples to start a threshold. One of them on a slow machine took the queue before its own socket for an overload of all its hosts, and started the threshold that all leads share.
 
-**Fix** That lead now publishes only its evidence, and the samples of other leads start the shared threshold or refute it. In a real overload, the shared threshold starts about one timeout later. See [needless shedding](../needless-shedding.md#one-lead-shed-the-queries-of-all).
+**Fix** That lead now publishes only its evidence, and the samples of other leads start the shared threshold or refute it. See [needless shedding](../needless-shedding.md#one-lead-shed-the-queries-of-all).
 
-**Tests** `SheddingTest.LeadBehindASlowPathShedsNoQueryOfAnother`.
+**Tests** `SheddingTest.LeadBehindASlowPathShedsNoQueryOfAnother`, and `OverloadControllerTest.LongQueueAtManyLeadsStartsTheSharedThresholdWithoutExpiries` for real overloads.
