@@ -585,6 +585,23 @@ TEST_F(OrphanTest, RestoredReceiverKeepsFlowsWhoseManifestsItsDeputyHasErased) {
   ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
 }
 
+// K2013. Only the witnesses get what the first incarnation writes after its catch-up.
+TEST_F(OrphanTest, RestoredReceiverThatCrashesBeforeItsOrphanRecordErasesNothing) {
+  StartWithOptions({.copy_retention = 60s});
+  const Coflow coflow = StoreFlows(1, kFlowBytes);
+  cluster->RunFor(10s);
+  RemoveReceiverTemporarily();
+  RestoreFiles(TakeSnapshots({0}));
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().catching_up == 0; }));
+  GetHost(0).GetDisk().SetOptions({.sync_latency = 1h});
+  cluster->RunFor(2s);
+  GetHost(0).LosePower();
+  GetHost(0).GetDisk().SetOptions({});
+  StartHosts({0});
+  cluster->RunFor(5min);
+  ExpectOrphans(0, coflow, 1, kFlowBytes, OrphanCause::kNoManifest);
+}
+
 // K1992. The receiver stops before it has stored its last watermark. Its last change is a value, an
 // erasure or the empty change of a Read, and a power loss drops it.
 TEST_F(OrphanTest, ReceiverWithAnIntactDiskKeepsItsManifestsAfterAnUndoneRemoval) {

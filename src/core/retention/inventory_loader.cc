@@ -196,6 +196,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     SuspendHolding(*holding);
     return true;
   }
+  // The witnesses can have got the fact of an orphaned holding before this disk got its record.
+  holding->is_orphaned |= MayHaveLostManifest(key, /*has_fact=*/true);
   holding->is_orphaned &= !fact->is_sealed && !fact->is_released && fact->digest.flow_count == 0;
   inventory_.DiscardManifest(*holding);
   if (has_manifest) holding->manifest = std::move(manifest_);
