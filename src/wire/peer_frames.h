@@ -24,7 +24,7 @@ enum class Capability : uint8_t {
   kJoiner,           // The host is not in a cluster file. Only such a host sets this bit.
   kSurplusCopies,    // SurplusNoticeFrame, and CopyHandoverFrame::is_surplus_query.
   kVersionFinality,  // A lead lets a reply overrule those whose version is not final.
-  kListedSenders,    // See SolicitsOffers and AnnouncesMissToSenders.
+  kListedSenders,    // See SolicitsOffers.
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {

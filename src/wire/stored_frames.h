@@ -192,18 +192,22 @@ struct StatusFrame {
   // counts once it has committed that again, which a replaced daemon cannot, and echoed this value.
   uint64_t nonce = 0;
   std::vector<HostId> other_unreachable_receivers;  // With higher ids, in ascending order.
+  // The sum of HashListedFlow over the flows that the list names the destination as the sender of.
+  uint64_t listed_flow_sum = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
           unreachable_receiver);
-    const bool has_receivers = Codec::kIsDecoder || !other_unreachable_receivers.empty();
+    const bool has_flow_sum = Codec::kIsDecoder || listed_flow_sum != 0;
+    const bool has_receivers = has_flow_sum || !other_unreachable_receivers.empty();
     const bool has_nonce = has_receivers || nonce != 0;
     const bool has_sum = has_nonce || manifest_sum != 0;
     if (has_sum || is_deadline_lost) SerializeTrailingFields(codec, is_deadline_lost);
     if (has_sum) SerializeTrailingFields(codec, Fixed64{manifest_sum});
     if (has_nonce) SerializeTrailingFields(codec, Fixed64{nonce});
     if (has_receivers) SerializeTrailingFields(codec, other_unreachable_receivers);
+    if (has_flow_sum) SerializeTrailingFields(codec, Fixed64{listed_flow_sum});
   }
 };
 

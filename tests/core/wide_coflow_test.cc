@@ -101,6 +101,48 @@ TEST_F(WideCoflowTest, ReceiversRequestTheOffersIfAllAreLost) {
   ExpectOnTime(StartCoflow(CreateShuffle()));
 }
 
+// K2070 and K2072.
+TEST_F(WideCoflowTest, ShuffleCompletesSoonAfterAnOutageOfOneHost) {
+  for (const HostId host : {HostId{0}, HostId{1}, kFirstLeaf}) {
+    for (const Duration outage : {60ms, 130ms, 240ms}) {
+      cluster->GetFabric().Partition({host});
+      const Coflow coflow = StartCoflow(CreateShuffle(400ms));
+      cluster->RunFor(outage);
+      cluster->GetFabric().HealPartitions();
+      SCOPED_TRACE(testing::Message() << "host " << host << ", " << outage / 1ms << " ms");
+      ExpectOnTime(coflow);
+      cluster->RunFor(2s);
+    }
+  }
+}
+
+TEST_F(WideCoflowTest, FanOutCompletesSoonAfterAnOutageOfAReceiver) {
+  for (const Duration outage : {60ms, 180ms, 300ms}) {
+    cluster->GetFabric().Partition({kFirstLeaf});
+    const Coflow coflow = StartCoflow(CreateFanOut(400ms));
+    cluster->RunFor(outage);
+    cluster->GetFabric().HealPartitions();
+    ExpectOnTime(coflow);
+    cluster->RunFor(2s);
+  }
+}
+
+// K2071. One of these hosts has no other flow, and the other has listed ones.
+TEST_F(WideCoflowTest, HostThatSendsInPlaceOfTheListedSenderRepeatsItsOffer) {
+  for (const HostId sender : {HostId{kFirstLeaf - 1}, kLastLeaf}) {
+    Coflow coflow = CreateShuffle();
+    dropped_count = 0;
+    DropFrames<OfferFrame>(1, [](const OfferFrame& frame) { return frame.attempt.flow_id == 7; });
+    Open(coflow);
+    for (ExpectedFlow flow : coflow.flows) {
+      if (flow.id == 7) flow.sender = sender;
+      Send(coflow, flow, kFlowSize);
+    }
+    ExpectOnTime(coflow);
+    EXPECT_EQ(dropped_count, 1);
+  }
+}
+
 TEST_F(WideCoflowTest, SenderThatIsNotListedRepeatsItsOffer) {
   std::vector<ExpectedFlow> flows = ListShuffleFlows();
   flows[7].sender = kUnknownHost;
@@ -115,7 +157,9 @@ TEST_F(WideCoflowTest, SenderThatIsNotListedRepeatsItsOffer) {
 TEST_F(WideCoflowTest, OneDatagramTellsEachSenderOfAMissAndFreesItsCopies) {
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
     if (datagram.destination >= kFirstLeaf &&
-        (HasFrame<ReceiptFrame>(datagram) || HasFrame<StatusFrame>(datagram))) {
+        (HasFrame<ReceiptFrame>(datagram) ||
+         HasFrame<StatusFrame>(
+             datagram, [](const StatusFrame& frame) { return frame.listed_flow_sum == 0; }))) {
       datagram_times.push_back(cluster->GetTime());
     }
     return true;

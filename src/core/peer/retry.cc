@@ -58,7 +58,11 @@ void Retry::RunAttempt() {
   Duration backoff = limiter_.DrawBackoff(peer_, services.now < urgency_.end, attempt_count_);
   if (min_interval_ > 0s) {
     min_interval_ = std::min(2 * min_interval_, kMaxBackgroundBackoff);
-    backoff = std::max(backoff, services.AddJitter(min_interval_));
+    const Duration limit =
+        services.now < urgency_.end
+            ? GetUrgentBackoffLimit(limiter_.transmitter_.GetRtt().GetRetransmissionTimeout())
+            : min_interval_;
+    backoff = std::max(backoff, services.AddJitter(std::min(min_interval_, limit)));
   }
   timer_.Set(services.now + backoff);
   const auto callback = callback_;  // It may destroy this object.

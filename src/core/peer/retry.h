@@ -16,6 +16,11 @@ inline constexpr Duration kMaxUrgentTimeout = kMaxUrgentBackoff * 3 / 2;
 // The limit for any other retransmission to a peer that responds.
 inline constexpr Duration kMaxBackgroundBackoff = 1s;
 
+// The limit of a backoff before a deadline. It is longer where healthy hosts respond late.
+inline Duration GetUrgentBackoffLimit(Duration retransmission_timeout) {
+  return std::clamp<Duration>(4 * retransmission_timeout, 40ms, kMaxUrgentBackoff);
+}
+
 // Until `end`, a retransmission precedes others, and silence delays it only as far as P3 allows.
 // Thousands of hosts can wait for one peer, so `end` must be near unless the frame has a demotion.
 struct Urgency {
@@ -46,7 +51,8 @@ class Retry {
   // The first call comes after exactly `delay`.
   void Start(HostId peer, Duration delay, Urgency urgency);
   // The first call is already a retransmission: an answer of a healthy peer takes up to `timeout`.
-  // The later calls are about `min_interval` apart at least, which doubles with each.
+  // The later calls are about `min_interval` apart at least, which doubles with each, within
+  // GetUrgentBackoffLimit until the urgency ends.
   void AwaitAnswer(HostId peer, Duration timeout, Urgency urgency, Duration min_interval = {});
   void Stop();
   [[nodiscard]] Urgency GetUrgency() const { return urgency_; }

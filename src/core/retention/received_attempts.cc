@@ -125,7 +125,8 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
     view_->ReportLazily();
   const bool is_urgent = frame.spec || demotion_time_;
   if (is_urgent || frame.unscheduled_size < attempt.size || !SolicitsOffers(view_->spec) ||
-      !layers_.peers.HasCapability(peer, Capability::kListedSenders)) {
+      !layers_.peers.HasCapability(peer, Capability::kListedSenders) ||
+      !layers_.peers.HasCapability(view_->spec.lead, Capability::kListedSenders)) {
     AcknowledgeOffer(*flow, is_urgent);
   }
 }
@@ -164,6 +165,7 @@ void ReceivedCoflow::StartAttempt(Flow& flow, const OfferFrame& frame) {
   const Attempt& attempt = frame.attempt;
   flow.checksum = attempt.checksum;
   offer_time_ = services_.now;
+  has_recovered_offer_ |= frame.spec && SolicitsOffers(view_->spec);
   if (--expected_count_ > 0) {
     SetTimeout(offer_request_time_, services_.now + layers_.timing.GetRetransmissionTimeout());
   }

@@ -225,6 +225,8 @@ class ReceivedCoflow final : public InboundGroup {
   // Offers of unlisted flows wait until the lead has answered a query from this time on.
   Time list_check_time_ = kNever;
   int offer_request_count_ = 0;
+  size_t offer_request_index_ = 0;    // The next request starts at this flow.
+  bool has_recovered_offer_ = false;  // A repeated Offer has brought a new flow since the last one.
   Time last_offer_request_time_ = Time::min();
   // The timer fires at the earliest of these.
   Time ack_time_ = kNever;

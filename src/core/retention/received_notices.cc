@@ -120,15 +120,17 @@ Time ReceivedCoflow::GetOfferRequestTime() const {
     return std::max(offer_time_ + std::min(factor * timeout, kMaxUrgentBackoff),
                     last_offer_request_time_ + timeout);
   }
-  if (ExpectsFewOffers()) {
-    const Duration backoff = std::min(timeout * (1 << offer_request_count_), kMaxUrgentBackoff);
-    return std::max(offer_time_ + timeout, last_offer_request_time_ + backoff);
+  const Duration limit = GetUrgentBackoffLimit(timeout);
+  if (ExpectsFewOffers() || has_recovered_offer_) {
+    const Duration backoff = timeout * (1 << offer_request_count_);
+    return std::max(
+        offer_time_ + timeout,
+        last_offer_request_time_ +
+            (offer_request_count_ < kMaxOfferRequestCount ? std::min(backoff, limit) : limit));
   }
-  // The intervals double with the age of the coflow.
   const Time start_time = view_->GetDeadline() - view_->spec.timeout;
-  const Duration age = std::max(last_offer_request_time_, start_time) - start_time;
-  const Duration interval = timing.GetAcknowledgementDelay(view_->spec, services_.options.host);
-  return std::max(offer_time_ + interval, last_offer_request_time_ + std::max(interval, age));
+  return std::max({start_time + timing.GetAcknowledgementDelay(view_->spec, services_.options.host),
+                   offer_time_ + timeout, last_offer_request_time_ + limit});
 }
 
 // Acknowledgements are held for long, or omitted, so a sender notices a lost Offer late. The
@@ -146,9 +148,15 @@ void ReceivedCoflow::RequestOverdueOffers() {
     const auto [flow_id, sender] = waiting_offers_.GetOffers().begin()->first;
     transmitter.Post(sender, GrantFrame{GetKey(), flow_id});
   }
-  for (const Flow& flow : flows_) {
+  // While many are absent, a few requests show whether they are lost or still being computed.
+  constexpr size_t kSampleSize = 4;
+  const bool requests_all = std::exchange(has_recovered_offer_, false) || ExpectsFewOffers();
+  size_t remaining_count = requests_all ? flows_.size() : kSampleSize;
+  for (size_t count = 0; count < flows_.size() && remaining_count > 0; ++count) {
+    const Flow& flow = flows_[offer_request_index_++ % flows_.size()];
     if (flow.state == InboundFlowState::kExpected && flow.sender != kUnknownHost) {
       transmitter.Post(flow.sender, GrantFrame{GetKey(), flow.id}, kPacedDelay);
+      --remaining_count;
     }
   }
   last_offer_request_time_ = services_.now;
@@ -241,7 +249,7 @@ void ReceivedCoflow::CloseSlice() {
   const bool is_wide_miss = outcome.IsFailure(spec) && IsWide(spec) &&
                             layers_.peers.HasCapability(spec.lead, Capability::kListedSenders);
   const bool are_senders_informed =
-      is_wide_miss && AnnouncesMissToSenders(spec) && replaced_senders_.empty();
+      is_wide_miss && SolicitsOffers(spec) && replaced_senders_.empty();
   const size_t begin = flow_cursor_.value_or(0);
   flow_cursor_ = std::min(flows_.size(), begin + kSliceSize);
   if (begin == 0 && (informs_all || informs_unfinished)) {

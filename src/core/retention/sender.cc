@@ -173,6 +173,11 @@ void Sender::MergeOutcome(CoflowKey key, const Outcome& outcome) {
   found->second.MergeOutcome(outcome);
 }
 
+void Sender::HandleListedFlows(CoflowKey key, uint64_t flow_sum) {
+  listed_flow_sums_[key % listed_flow_sums_.size()] = {key, flow_sum};
+  if (const auto found = coflows_.find(key); found != coflows_.end()) found->second.CheckListing();
+}
+
 void Sender::HandleViewChange(const CoflowView& view) { MergeOutcome(view.key, view.GetOutcome()); }
 
 void Sender::HandleTimeout(CoflowKey key) {

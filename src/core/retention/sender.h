@@ -41,6 +41,8 @@ class Sender {
   bool HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
   void MergeOutcome(CoflowKey key, const Outcome& outcome);
+  // See StatusFrame::listed_flow_sum.
+  void HandleListedFlows(CoflowKey key, uint64_t flow_sum);
   void HandleViewChange(const CoflowView& view);
   void HandleIncarnation(HostId peer);
   void HandleMembership();
@@ -114,6 +116,9 @@ class Sender {
   // Of recent coflows with the demoted priority, so that a later Send does not raise it again. The
   // first table replaces the second when it is full.
   std::array<absl::flat_hash_map<CoflowKey, Outcome>, 2> recent_outcomes_;
+  // The latest calls of HandleListedFlows, indexed by the low bits of the key. They can precede the
+  // Sends.
+  std::array<std::pair<CoflowKey, uint64_t>, 256> listed_flow_sums_{};
 };
 
 }  // namespace coflow

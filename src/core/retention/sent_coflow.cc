@@ -17,8 +17,6 @@ constexpr Duration kMaxCopyWait = 40ms;
 constexpr Duration kMinCopyWaitTimeout = 20ms;
 // With less, the coflow ends within the 200 ms of promise P3 after the sender would register.
 constexpr Duration kMinRegistrationTimeLeft = kMaxUrgentTimeout + 200ms;
-// With less, an Offer that its receiver would request is repeated only to ask for its result.
-constexpr Duration kMinSolicitedRepeatTimeLeft = 500ms;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
@@ -135,6 +133,8 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   flow.handles.push_back(handle);
   sender_.flow_counts_.Add(spec.owner_uid);
   total_size_ += flow.GetSize();
+  flow_sum_ += HashListedFlow(request.receiver, request.flow_id);
+  CheckListing();
   progress_time_ = services_.now;
   if (flow.is_in_memory) sender_.AddSourceBytes(spec.owner_uid, flow.GetSize());
   flow.is_copy_shared = sender_.copies_.RenewCopy(flow.GetCopyId()) != CopyState::kAbsent;
@@ -409,6 +409,24 @@ Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t grante
   return sender_.ports_.GetTransmitter().EncodeFrame(frame);
 }
 
+void SentCoflow::CheckListing() {
+  const auto& sums = sender_.listed_flow_sums_;
+  is_listed_ =
+      SolicitsOffers(spec) && sums[GetKey() % sums.size()] == std::pair(GetKey(), flow_sum_);
+  if (!is_listed_ || IsOver()) return;
+  for (const auto& [key, flow] : flows_) {
+    if (flow->state == SendState::kOffered && flow->is_unscheduled &&
+        flow->retry.GetAttemptCount() == 0 && IsSolicited(*flow)) {
+      AwaitAcknowledgement(*flow);
+    }
+  }
+}
+
+bool SentCoflow::IsSolicited(const SentFlow& flow) const {
+  return is_listed_ &&
+         sender_.ports_.GetPeers().HasCapability(flow.GetReceiver(), Capability::kListedSenders);
+}
+
 // The late acknowledgements of a wide coflow are mostly those of slow hosts.
 void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
   const Timing& timing = sender_.timing_;
@@ -416,19 +434,10 @@ void SentCoflow::AwaitAcknowledgement(SentFlow& flow) {
   Duration min_interval = IsWide(spec) ? timing.GetRetransmissionTimeout() : 0s;
   Duration timeout =
       timing.GetAcknowledgementDelay(spec, receiver) + 2 * timing.GetRetransmissionTimeout();
-  const bool is_solicited = SolicitsOffers(spec) && sender_.ports_.GetPeers().HasCapability(
-                                                        receiver, Capability::kListedSenders);
-  if (is_solicited && flow.is_unscheduled) {
-    // The receiver can have lost its list too, or have been told of another sender.
-    const Duration time_left = deadline_ - services_.now;
-    timeout = time_left > kMinSolicitedRepeatTimeLeft
-                  ? services_.AddJitter(time_left * 2 / 3)
-                  : std::max(timeout, DrawResultTimeout(receiver));
+  // A flow with bytes left needs the response, which brings a demotion in time for P3.
+  if (flow.is_unscheduled && IsSolicited(flow)) {
+    timeout = std::max(timeout, DrawResultTimeout(receiver));
     min_interval = GetPollWindow(spec) / 2;
-  } else if (is_solicited) {
-    // The flow has bytes left, so the response must bring a demotion in time for P3.
-    timeout = std::max(timeout, kMaxUrgentTimeout);
-    min_interval = kMaxUrgentBackoff / 2;
   }
   flow.retry.AwaitAnswer(receiver, timeout, GetUrgency(spec, deadline_), min_interval);
 }

@@ -89,6 +89,8 @@ class SentCoflow final : public OutboundGroup {
   void WatchLead();
   void HandleProposal(Proposal proposal);
   void HandleSourceFailure(const SourceFailure& failure);
+  // Notes whether the lead has confirmed that the list names this host for exactly its flows.
+  void CheckListing();
   void HandleTimeout();
   // Makes the timer apply CheckFlow to every flow.
   void StartSweep();
@@ -133,6 +135,8 @@ class SentCoflow final : public OutboundGroup {
   // Whether a grant for bytes that have all been sent was delayed for long. A receiver relays no
   // demotion to the sender of a stored flow, so the bytes could get the wrong priority.
   [[nodiscard]] bool IsGrantOutdated(const SentFlow& flow, const GrantFrame& frame) const;
+  // Whether the receiver requests the Offer if that is lost.
+  [[nodiscard]] bool IsSolicited(const SentFlow& flow) const;
   void AwaitAcknowledgement(SentFlow& flow);
   // The time after which the result of a flow to `receiver` is overdue.
   [[nodiscard]] Duration DrawResultTimeout(HostId receiver) const;
@@ -174,6 +178,8 @@ class SentCoflow final : public OutboundGroup {
   // A flow has one receiver; the key includes it so that a wrong one gets the receiver's error.
   absl::btree_map<FlowKey, std::unique_ptr<SentFlow>> flows_;
   uint64_t total_size_ = 0;
+  uint64_t flow_sum_ = 0;  // See StatusFrame::listed_flow_sum.
+  bool is_listed_ = false;
   std::optional<FlowKey> sweep_cursor_;
   FlowKey spill_cursor_;
   Timer timer_;

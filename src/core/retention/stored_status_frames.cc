@@ -38,6 +38,7 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   follower_.HandleStatus(peer, frame);
   receiver_.HandleStatus(peer, frame);
   sender_.MergeOutcome(frame.key, frame.outcome);
+  if (frame.listed_flow_sum != 0) sender_.HandleListedFlows(frame.key, frame.listed_flow_sum);
   unused_copy_collector_.HandleStatus(peer, frame);
   Holding* holding = inventory_.FindHolding(frame.key);
   if (holding != nullptr && inventory_.RestoreAcceptedManifest(*holding, frame.manifest_sum)) {

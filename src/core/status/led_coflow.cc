@@ -159,6 +159,10 @@ void LedCoflow::StartRunning() {
   list_cursor_ = 0;
   AnnounceMoves();
   DistributeList();
+  if (!SolicitsOffers(spec_)) return;
+  const Duration delay = lead_.timing_.GetAcknowledgementDelay(spec_, spec_.lead);
+  confirmation_timer_.Set(GetServices().now + delay / 2);
+  list_timer_.Set(GetServices().now + delay);
 }
 
 // A short coflow is over before a silent receiver could be noticed.
@@ -276,7 +280,7 @@ void LedCoflow::DistributeList() {
 }
 
 // One slice is sent, once. The receiver requests the next one, or one that was lost.
-void LedCoflow::SendList(HostId receiver, size_t first_index) {
+void LedCoflow::SendList(HostId receiver, size_t first_index, size_t max_count) {
   const std::span<const ListedFlow> flows = list_.GetFlows(receiver);
   if (state_ != LeadState::kRunning || flows.empty() || uncommitted_move_count_ > 0) return;
   const NodeServices& services = GetServices();
@@ -290,7 +294,8 @@ void LedCoflow::SendList(HostId receiver, size_t first_index) {
                       .is_sent_by_lead = list_.is_sent_by_lead};
   participants_[receiver].has_had_list |= frame.incarnation != 0;
   const size_t max_size = is_local ? SIZE_MAX : lead_.transmitter_.GetMaxPlaintextSize(receiver);
-  const size_t end = std::min(flows.size(), (first_index / kSliceSize + 1) * kSliceSize);
+  const size_t end = std::min(
+      {flows.size(), first_index + max_count, (first_index / kSliceSize + 1) * kSliceSize});
   for (size_t index = first_index; index < end; index += frame.flows.size()) {
     const auto part =
         flows.subspan(index, std::min(end - index, is_local ? kSliceSize : kMaxFlowsPerFrame));
@@ -301,6 +306,36 @@ void LedCoflow::SendList(HostId receiver, size_t first_index) {
       frame.flows.resize(frame.flows.size() / 2);
     }
     lead_.transmitter_.Post(receiver, frame);
+  }
+}
+
+// The frame is sent once. A sender that lacks it repeats its Offers, which are then acknowledged.
+void LedCoflow::ConfirmListedSenders() {
+  if (state_ != LeadState::kRunning) return;
+  absl::btree_map<HostId, uint64_t> sums;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    for (const ListedFlow& flow : flows) sums[flow.sender] += HashListedFlow(receiver, flow.id);
+  }
+  sums.erase(kUnknownHost);
+  size_t index = 0;
+  for (const auto& [sender, sum] : sums) {
+    if (!lead_.peers_.HasCapability(sender, Capability::kListedSenders)) continue;
+    StatusFrame frame = MakeStatusFrame(sender);
+    frame.listed_flow_sum = sum;
+    // The senders' timeouts leave room for only a part of the usual spread.
+    lead_.transmitter_.Post(sender, frame,
+                            kPacedDelay + lead_.timing_.GetSpreadDelay(spec_, index++) / 4);
+  }
+}
+
+// A receiver that lacked the first flow requests the others.
+void LedCoflow::RepeatLists() {
+  if (state_ != LeadState::kRunning) return;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    if (receiver == spec_.lead || IsReady(receiver)) continue;
+    SendList(receiver, 0, /*max_count=*/1);
+    list_timer_.Set(GetServices().now +
+                    GetUrgentBackoffLimit(lead_.timing_.GetRetransmissionTimeout()));
   }
 }
 
@@ -629,8 +664,7 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
          (list_.is_sent_by_lead && !participant.is_ready && !announced_.IsDemoted()));
     if (!is_needless) AnnounceTo(host, index++);
   }
-  if (announced_.IsFailure(spec_) && !had_ended && AnnouncesMissToSenders(spec_))
-    AnnounceMissToSenders();
+  if (announced_.IsFailure(spec_) && !had_ended && SolicitsOffers(spec_)) AnnounceMissToSenders();
   if (announced_.IsFinal(spec_)) Finish();
 }
 

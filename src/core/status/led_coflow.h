@@ -155,7 +155,11 @@ class LedCoflow {
   void WriteList();
   // Sends the next slice of the flow list.
   void DistributeList();
-  void SendList(HostId receiver, size_t first_index);
+  void SendList(HostId receiver, size_t first_index, size_t max_count = kSliceSize);
+  // With SolicitsOffers: lets the senders stop repeating their Offers, and so makes sure that each
+  // receiver has its list.
+  void ConfirmListedSenders();
+  void RepeatLists();
 
   // A receiver loses the flows of a recomputable coflow when it stops. Returns true once each has
   // been heard since all of them had reported, and probes the others.
@@ -238,6 +242,8 @@ class LedCoflow {
   bool is_deadline_lost_ = false;  // Every clock that had it is gone.
   DeadlineRecord deadline_record_;
   Timer clock_timer_;
+  Timer confirmation_timer_{GetServices().timers, [this] { ConfirmListedSenders(); }};
+  Timer list_timer_{GetServices().timers, [this] { RepeatLists(); }};
   std::unique_ptr<DemotionRelay> demotion_relay_;
 };
 

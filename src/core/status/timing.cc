@@ -27,11 +27,7 @@ bool HasWideFanIn(const CoflowSpec& spec) { return spec.max_fan_in >= kMinWideHo
 // After its deadline, a coflow with finish_late needs the senders' own retries.
 bool SolicitsOffers(const CoflowSpec& spec) {
   return spec.lists_senders && !IsBulk(spec) && !spec.finish_late && HasWideFanIn(spec) &&
-         spec.max_fan_in <= 4 * kSliceSize;
-}
-
-bool AnnouncesMissToSenders(const CoflowSpec& spec) {
-  return SolicitsOffers(spec) && HasSeveralReceivers(spec) && spec.flow_count <= 4 * kSliceSize;
+         HasSeveralReceivers(spec) && spec.flow_count <= 4 * kSliceSize;
 }
 
 Duration Timing::GetAnnouncementDelay(const CoflowSpec& spec) const {

@@ -19,10 +19,13 @@ Duration GetPollWindow(const CoflowSpec& spec);
 inline bool IsWide(const CoflowSpec& spec) { return GetPollWindow(spec) > 0s; }
 bool HasWideFanIn(const CoflowSpec& spec);
 // Whether receivers request the Offers that they lack, and acknowledge no flow that needs no grant.
-// This holds between hosts with Capability::kListedSenders.
+// The lead then confirms each sender's listing, and tells it of a miss. This holds between hosts
+// with Capability::kListedSenders.
 bool SolicitsOffers(const CoflowSpec& spec);
-// Whether a lead with that capability tells the senders of a miss, in place of their receivers.
-bool AnnouncesMissToSenders(const CoflowSpec& spec);
+// A term of StatusFrame::listed_flow_sum.
+inline uint64_t HashListedFlow(HostId receiver, FlowId flow_id) {
+  return ComputeFingerprint(flow_id, receiver);
+}
 
 // Whether this incarnation created the spec, so that its rank is a time on this host's clock.
 inline bool IsCurrentLead(const NodeServices& services, const CoflowSpec& spec) {
