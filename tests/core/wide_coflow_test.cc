@@ -143,6 +143,32 @@ TEST_F(WideCoflowTest, HostThatSendsInPlaceOfTheListedSenderRepeatsItsOffer) {
   }
 }
 
+// K2073. Only the response to its Offer tells an unlisted sender of a demotion.
+TEST_F(WideCoflowTest, UnansweredOfferIsRepeatedAsOftenAsP3Requires) {
+  std::vector<ExpectedFlow> flows = MakeFanIn(0, kFirstLeaf, kLeafCount);
+  flows[0].sender = kUnknownHost;
+  Coflow coflow = Create(0, {.timeout = 1s, .flows = flows});
+  Open(coflow);
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (HasFrame<OfferFrame>(datagram)) datagram_times.push_back(cluster->GetTime());
+    return !HasFrame<GrantFrame>(datagram) && !HasFrame<ReceiptFrame>(datagram);
+  });
+  Send(coflow, {0, 0, kFirstLeaf}, 200'000);
+  cluster->RunFor(900ms);
+  datagram_times.push_back(cluster->GetTime());
+  for (size_t index = 1; index < datagram_times.size(); ++index)
+    EXPECT_LT(datagram_times[index] - datagram_times[index - 1], 200ms);
+}
+
+// K2074.
+TEST_F(WideCoflowTest, SendWhoseReceiptIsLostEndsSoonAfterTheDeadline) {
+  DropFrames<ReceiptFrame>(1, [](const ReceiptFrame& frame) { return frame.outcome.IsSuccess(); });
+  const Coflow coflow = StartCoflow(Create(0, {.timeout = 200ms, .flows = {{0, 1, 0}, {1, 2, 0}}}));
+  ExpectOnTime(coflow);
+  EXPECT_EQ(dropped_count, 1);
+  EXPECT_LT(cluster->GetTime(), coflow.deadline + 150ms);
+}
+
 TEST_F(WideCoflowTest, SenderThatIsNotListedRepeatsItsOffer) {
   std::vector<ExpectedFlow> flows = ListShuffleFlows();
   flows[7].sender = kUnknownHost;

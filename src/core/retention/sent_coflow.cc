@@ -386,7 +386,8 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
           : flow.receiver_boot_id != sender_.ports_.GetPeers().GetBootId(flow.GetReceiver())) {
     OfferAgainSoon(flow);
   } else if (flow.state == SendState::kAcknowledged && outcome_.IsSuccess() &&
-             flow.retry.GetAttemptCount() == 0 && !flow.retry.IsWaiting()) {
+             MonitorsReceivers() && flow.retry.GetAttemptCount() == 0 && !flow.retry.IsWaiting()) {
+    // The poll of any other coflow is due soon after its deadline, and must not be postponed.
     flow.retry.AwaitAnswer(flow.GetReceiver(), services_.AddJitter(kBulkTimeout),
                            Urgency::kBackground);
   }
