@@ -121,6 +121,8 @@ A root that names a version asks for it of its own tier in any case (K1960). But
 | The later phase binds only the nested gathers to `""` | Its root's tier could have the version, which mixes within one tree |
 | **A root that uses a version leaves its own binding out of its requests, and reports whether a reply has it** | Chosen, and the only one built. It needs no frame |
 
+That report was first a trailing byte of `GatherProgress`, which a library of 0.7.0 rejects (K2063). It is now the padding of a number in that message, so neither the hello nor the request has to say what the library decodes.
+
 ## Partial choices
 
 The independent test then lost queries that 0.7.0 completes (K1961, K1963, K1964). In each, one branch had chosen what another could not follow: a narrower version, `""` for all services, or a version that only its own hosts have.

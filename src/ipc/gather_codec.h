@@ -190,6 +190,21 @@ bool SerializeTimingMarker(Codec& codec, const std::vector<ShardResult>& results
   return true;
 }
 
+// Carries `is_padded` as a redundant second byte of the LEB128 encoding of `flag`. A peer that does
+// not know `is_padded` decodes the same `flag`, whereas it would reject a trailing field.
+template <typename Codec>
+void SerializePaddedFlag(Codec& codec, bool& flag, bool& is_padded) {
+  if constexpr (Codec::kIsDecoder) {
+    const size_t remaining_size = codec.GetRemainingSize();
+    codec(flag);
+    is_padded = remaining_size - codec.GetRemainingSize() > 1;
+  } else if (is_padded) {
+    codec.PutRaw(std::array{flag ? std::byte{0x81} : std::byte{0x80}, std::byte{0}});
+  } else {
+    codec(flag);
+  }
+}
+
 template <typename Codec>
 void SerializeBody(Codec& codec, GatherProgress& progress) {
   const bool has_timings = SerializeTimingMarker(codec, progress.results);
@@ -198,7 +213,9 @@ void SerializeBody(Codec& codec, GatherProgress& progress) {
     SerializeResult(codec, shard.checksum, shard.result);
   });
   bool has_update = progress.update.has_value();
-  codec(has_update);
+  // A library of 0.7.0 ignores it.
+  bool is_service_nested = progress.versions && progress.versions->is_service_nested;
+  SerializePaddedFlag(codec, has_update, is_service_nested);
   if (has_update) {
     GatherUpdate& update = progress.update ? *progress.update : progress.update.emplace();
     codec(update.status, update.miss_reason, progress.report_time);
@@ -207,7 +224,7 @@ void SerializeBody(Codec& codec, GatherProgress& progress) {
   if (!HasTrailingFields(codec, progress.versions.has_value())) return;
   GatherVersions& versions = progress.versions ? *progress.versions : progress.versions.emplace();
   codec(versions.served_version, versions.tree_version);
-  if (HasTrailingFields(codec, versions.is_service_nested)) codec(versions.is_service_nested);
+  if constexpr (Codec::kIsDecoder) versions.is_service_nested = is_service_nested;
 }
 
 template <typename Codec>

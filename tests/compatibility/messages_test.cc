@@ -312,6 +312,18 @@ TEST(ReleasedMessagesTest, ClientReplies) {
               "c2d72f88b4e4f4cb0307050401010203040506070110011201140116010201020809000000");
 }
 
+// K2063. A library of 0.7.0 rejects any byte after `tree_version`, but decodes a padded flag.
+TEST(ReleasedMessagesTest, VersionReportOfANestedServiceHasOnlyTheFieldsOf070) {
+  GatherProgress progress{.versions = GatherVersions{"v1", TreeVersion("v1")}};
+  ExpectReply(progress, "0d00000003c8010500000276310276310000");
+  progress.versions->is_service_nested = true;
+  ExpectReply(progress, "0e00000003c801050080000276310276310000");
+  progress.update = GatherUpdate{.status = Status::kComplete};
+  ExpectReply(progress, "1100000003c801050081000300000276310276310000");
+  progress.versions->is_service_nested = false;
+  ExpectReply(progress, "1000000003c8010500010300000276310276310000");
+}
+
 TEST(ReleasedMessagesTest, AdminRequest) {
   constexpr auto kType = ipc::FrameType::kAdminRequest;
   const ipc::AdminMessage probe{kRequestId, AdminCommand::kProbe, "{}"};
