@@ -88,12 +88,15 @@ The lead also repeated each miss as a demotion, 30 times a second for 2 s, altho
 | Beside gathers, a fan-out's success waits up to 0.25 s for its release | 0.45 for a fan-out's flow |
 | Beside gathers, Receipts and misses leave at 4 a millisecond | None. Its effect on machines was not measured by itself |
 
-| Seed 1, without gathers | Before | After |
-|---|---|---|
-| Datagrams for a shuffle's flow, noisy | 3.8 | 2.1 |
-| For a fan-out's flow, of which 0.8 are heartbeats and probes | 13.8 | 11.5 |
-| For a flow of a saturated host; of the same host at its normal speed | 12.2; 3.9 | 3.5 |
-| Coflows from 100 ms on time beside the saturated hosts, % | 9 | 37 |
+An independent test then showed that a short outage made such coflows miss ([K2070](bugs/bug-2070-wide-coflow-misses-after-lost-list.md), [K2071](bugs/bug-2071-unlisted-sender-never-repeats.md), [K2072](bugs/bug-2072-offer-requests-back-off-past-deadline.md)), and that the long backoff split a priority.
+So a backoff before the deadline is now at most 100 ms, and a sender relies on its receivers' requests only once the lead has confirmed that it is listed.
+
+| Seed 1, without gathers | Before | After | With those fixes |
+|---|---|---|---|
+| Datagrams for a shuffle's flow, noisy | 3.8 | 2.1 | 2.3 |
+| For a fan-out's flow, of which 0.8 are heartbeats and probes | 13.8 | 11.5 | |
+| For a flow of a saturated host; of the same host at its normal speed | 12.2; 3.9 | 3.5 | 4.2 |
+| Coflows from 100 ms on time beside the saturated hosts, % | 9 | 37 | 24 |
 
 On 800 daemons on 100 noisy VMs, most of these changes took the gathers of `search` from 65% on time to 82% and 84%, and its stored coflows from 100 ms from 6% and 2% to 30% and 39%. Those are single runs in turn, without and with shedding.
 
@@ -113,7 +116,7 @@ But a sealed manifest would then name a copy that may not exist, and a copy that
 
 ### What failed
 
-Percent on time under random loss, as the median of three seeds. The last two rows were measured before the last changes, which do not concern these retries.
+Percent on time under random loss, as the median of three seeds, before the fixes of K2070 to K2072.
 
 | | Fan-outs, 2%; 8% | With 3 ms | Shuffles, 2%; 8% | With 3 ms |
 |---|---|---|---|---|
@@ -123,7 +126,7 @@ Percent on time under random loss, as the median of three seeds. The last two ro
 | And a receiver repeats its Report if it may have responded before | 100; 95 | 85; 60 | | |
 
 So a lossy network with a long round trip still loses about 4 points. The faster retries gave back a part of the gain at a saturated host: 3.0 datagrams became 3.5.
-A flow that needs a grant cannot wait for a request, because only the response to its Offer tells it of a demotion. It repeats after 150 ms.
+A flow that needs a grant cannot wait for a request, because only the response to its Offer tells it of a demotion.
 
 The campaign's clusters are too small for wide coflows. So it also ran 3,180 seeds in a build in which two hosts count as wide. Three seeds failed, each with a coflow that is not wide even there.
 
