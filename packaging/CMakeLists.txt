@@ -3,6 +3,7 @@ include(CMakePackageConfigHelpers)
 
 add_executable(profile_trainer profile/profile_trainer.cc)
 target_link_libraries(profile_trainer PRIVATE coflow::coflow Threads::Threads)
+set_property(TARGET profile_trainer PROPERTY UNITY_BUILD OFF)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/coflow)
 install(TARGETS coflow coflowd coflow-bench-host)
