@@ -33,6 +33,10 @@ Instead a group-by or a reduction that keeps nulls follows the claim back to its
 
 At first a blockwise node restored the divisions, and kept all of them when Dask moved a `loc` below it. A separate node for the origins made the planning of 8 chained transforms take 90 s instead of 17, since Dask visits every path.
 
+**`apply`** (K2062) can return any rows in any order. Returning them always would cost every query a shuffle, and undo a function that sorts its group. Shuffling both operands by label multiplies the rows
+of repeated labels. So the rows return only when a combination is lowered, and find their origins by position if the function keeps its group's index, and otherwise by label. A result that has been persisted,
+optimized or passed through a step that is not blockwise (such as `cumsum`) before the combination stays in the partitions of its groups, as in Dask.
+
 Divisions remain trusted, because Dask has no plan without them. Of the method's nodes only a merge has known ones, and only if pandas keeps the index (K1911).
 
 **Cost.** A merge shuffles a side that is already partitioned by its key. A group-by that omits its shuffle has Dask's own defects, as under P2P: a `split_out` above the input's

@@ -316,6 +316,163 @@ def test_shift_and_fill_have_the_rows_and_the_order_of_pandas(method: str) -> No
     pandas.testing.assert_series_equal(filled, events.groupby("key").value.ffill())
 
 
+LABEL_KINDS = ["sorted", "unsorted", "repeated", "per partition", "constant"]
+
+
+def sum_in_value_order(values: Any) -> Any:
+    return values.sort_values().cumsum()
+
+
+# Each takes a group-by's column and Dask's options.
+ROW_OPERATIONS: dict[str, Callable[..., Any]] = {
+    "shift": lambda groups, **options: groups.shift(**options),
+    "shift back": lambda groups, **options: groups.shift(-2, **options),
+    "ffill": lambda groups, meta=None, **options: groups.ffill(**options),
+    "bfill": lambda groups, meta=None, **options: groups.bfill(**options),
+    "transform": lambda groups, **options: groups.transform(pandas.Series.cumsum, **options),
+    "apply": lambda groups, **options: groups.apply(pandas.Series.cumsum, **options),
+}
+
+
+def replace_values(frame: Any, values: Any) -> Any:
+    return frame.assign(value=values.to_numpy())
+
+
+def find_order_difference(seed: int) -> str | None:
+    """The labels of the Dask frame must not affect a chain of order-dependent operations."""
+    generator, numpy_generator = random.Random(seed), numpy.random.default_rng(seed)
+    positions = numpy.arange(ROW_COUNT)
+    values = numpy_generator.permutation(ROW_COUNT).astype("float64")
+    expected = pandas.DataFrame(
+        {column: numpy_generator.integers(5, size=ROW_COUNT) for column in KEY_COLUMNS}
+        | {"time": numpy_generator.permutation(ROW_COUNT), "value": values}
+    )
+    expected["value"] = expected.value.where(values % 4 > 0)
+    label_kind = LABEL_KINDS[seed % len(LABEL_KINDS)]
+    labels = {
+        "sorted": positions,
+        "unsorted": numpy_generator.permutation(ROW_COUNT),
+        "repeated": numpy_generator.integers(9, size=ROW_COUNT),
+        "per partition": positions % (ROW_COUNT // 4),
+        "constant": positions * 0,
+    }[label_kind]
+    steps = [label_kind]
+    try:
+        with coflow.dask.configure_shuffles():
+            actual = dask.dataframe.from_pandas(expected.set_axis(labels), 4, sort=False)
+            actual = actual.clear_divisions()
+            for step_index in range(generator.randint(1, 2)):
+                name = generator.choice(list(ROW_OPERATIONS))
+                key = generator.choice(KEY_COLUMNS)
+                method = generator.choice(["coflow", "coflow", "tasks", "p2p"])
+                is_series_key, is_assigned = (generator.random() < 0.4 for _ in range(2))
+                is_series_key &= step_index == 0  # Dask rejects one that has two sources.
+                steps.append(f"{name} {key} {method} {is_series_key=} {is_assigned=}")
+
+                def add_step(frame: Any, **options: Any) -> Any:
+                    groups = frame.groupby(
+                        frame[key] % 3 if is_series_key else key, group_keys=False
+                    )
+                    rows = ROW_OPERATIONS[name](groups.value, **options)
+                    if is_assigned:
+                        return frame.assign(value=rows)
+                    sums = frame.value + rows.fillna(0)
+                    if not options:
+                        return replace_values(frame, sums)
+                    return frame.map_partitions(replace_values, sums)
+
+                actual = add_step(actual, meta=("value", "float64"), shuffle_method=method)
+                expected = add_step(expected)
+                if is_assigned:  # Dask aligns by a shuffle on the labels, which reorders the rows.
+                    break
+            columns = ["time", "value"]
+            rows = actual[columns].compute()
+        if list_values(rows) == list_values(expected[columns]):
+            return None
+        difference = f"other rows, {len(rows)} for {len(expected)}"
+    except Exception as error:
+        difference = repr(error)
+    return f"seed {seed}, {steps}: {difference}"
+
+
+@pytest.mark.usefixtures("dask_client")
+@pytest.mark.parametrize("batch_index", range(BATCH_COUNT))
+def test_order_dependent_chain_ignores_the_labels(batch_index: int) -> None:
+    """K2061 and K2062."""
+    differences = list(filter(None, map(find_order_difference, SEEDS[batch_index::BATCH_COUNT])))
+    assert not differences, "\n".join(differences)
+
+
+@pytest.mark.usefixtures("dask_client")
+def test_group_by_has_the_order_of_an_input_with_unsorted_labels() -> None:
+    """K2061."""
+
+    def list_results(frame: Any, is_dask: bool) -> list[Any]:
+        options = {"meta": ("group", "float64")} if is_dask else {}
+        split = {"split_out": 3} if is_dask else {}
+        groups = frame.groupby("key").group
+        return [
+            frame.value * 10 + groups.shift(**options),
+            frame.value * 100 + groups.cumsum(),
+            groups.first(**split).reset_index(),
+            groups.last(**split).reset_index(),
+            groups.apply(lambda rows: rows.iloc[1], **options).reset_index(),
+            frame.drop_duplicates(["key"], keep="last", **split),
+        ]
+
+    events = create_events().sort_values("value")
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(events, 4, sort=False)
+        results = [rows.compute() for rows in list_results(frame, is_dask=True)]
+    assert list(map(list_values, results)) == list(map(list_values, list_results(events, False)))
+
+
+@pytest.mark.usefixtures("dask_client")
+@pytest.mark.parametrize("step", ["unknown divisions", "drop_duplicates"])
+def test_apply_is_aligned_by_the_labels_of_its_rows(step: str) -> None:
+    """K2062."""
+
+    def list_results(frame: Any, is_dask: bool) -> list[Any]:
+        def apply(function: Any) -> Any:
+            return groups.apply(function, **({"meta": ("value", "int64")} if is_dask else {}))
+
+        groups = frame.groupby("key", group_keys=False).value
+        sums = apply(sum_in_value_order)
+        table = frame[["group", "value"]]
+        table_groups = table.groupby(frame.key.where(frame.key > 1), group_keys=False)
+        table_options = {"meta": table._meta} if is_dask else {}
+        return [
+            table - table_groups.apply(lambda rows: rows * 0 + rows.max(), **table_options),
+            frame.value - sums,
+            sums * 2 - frame.value + sums,
+            frame.value.sub(apply(lambda values: values.nlargest(2)), fill_value=0),
+            frame.assign(sums=sums)[["value", "sums"]],
+            frame.value.where(sums > 50),
+            numpy.maximum(frame.value, sums),
+            apply(pandas.Series.max) - apply(pandas.Series.min),
+            apply(pandas.Series.max) - groups.median(),
+        ]
+
+    events = create_events()
+    with coflow.dask.configure_shuffles():
+        frame = INPUT_STEPS[step](dask.dataframe.from_pandas(events, 4))
+        results = [rows.compute() for rows in list_results(frame, is_dask=True)]
+    assert list(map(list_values, results)) == list(map(list_values, list_results(events, False)))
+
+
+@pytest.mark.usefixtures("dask_client")
+def test_apply_that_reorders_repeated_labels_keeps_its_order_and_is_not_aligned() -> None:
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(create_events(), 4).reset_index(drop=True)
+        groups = frame.groupby("key", group_keys=False).value
+        values = groups.apply(pandas.Series.sort_values, meta=("value", "int64"))
+        rows = values.compute()
+        assert len((values.cumsum() - values).compute()) == ROW_COUNT
+        with pytest.raises(ValueError, match="duplicate index labels"):
+            (frame.value - values).compute()
+    assert rows.groupby(rows.to_numpy() % 7).is_monotonic_increasing.all()
+
+
 @pytest.mark.usefixtures("dask_client")
 def test_transform_keeps_the_rows_of_a_partition_with_only_null_keys() -> None:
     events = create_events()

@@ -2,6 +2,7 @@
 
 Dask combines two frames with unknown divisions partition by partition, as in
 `frame.value - frame.groupby("key").value.transform("mean")`, even if one has been shuffled.
+The rows of an `apply` return only in such a combination, since its function chooses their order.
 """
 
 import functools
@@ -9,22 +10,34 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy
+import pandas
 from dask.dataframe.core import apply_and_enforce
-from dask.dataframe.dask_expr._expr import Blockwise, Expr, Partitions
+from dask.dataframe.dask_expr._expr import (
+    Blockwise,
+    Expr,
+    MaybeAlignPartitions,
+    OpAlignPartitions,
+    Partitions,
+    UFuncAlign,
+)
 from dask.dataframe.dask_expr._groupby import GroupByApply, GroupByShift, GroupByTransform
 from dask.dataframe.dask_expr._shuffle import Shuffle
 from dask.task_spec import Alias, Task, TaskRef
+from dask.tokenize import tokenize
 
 # An origin is the index of a row's input partition, followed by this many bits of its position.
 _POSITION_BIT_COUNT = 40
+_NO_ORIGIN = -1
 _ORIGIN_COLUMN = "_coflow_origin"
 _OUTPUT_COLUMN = "_partitions"
+_PARTITIONWISE_CLASSES = (Blockwise, MaybeAlignPartitions)
 
 
 class AssignOrigins(Blockwise):
     """Adds a last column with the origins."""
 
     _parameters = ["frame"]
+    _preserves_partitioning_information = True
 
     @staticmethod
     def operation(frame: Any, partition_index: int = 0) -> Any:
@@ -51,19 +64,94 @@ def _assign_outputs(rows: Any, origins: Any) -> Any:
     return rows.assign(**{_ORIGIN_COLUMN: origins, _OUTPUT_COLUMN: origins >> _POSITION_BIT_COUNT})
 
 
-def _apply_with_origins(
-    function: Any, metas: tuple[Any, Any], is_shift: bool, frame: Any, by: Any, /, **options: Any
+class AssignMissingOrigins(AssignOrigins):
+    """Keeps the rows without an origin, such as a group's scalar, in their partition and order."""
+
+    @staticmethod
+    def operation(frame: Any, partition_index: int = 0) -> Any:
+        origins = frame[_ORIGIN_COLUMN].to_numpy()
+        defaults = AssignOrigins.operation(frame[[]], partition_index)[_ORIGIN_COLUMN].to_numpy()
+        origins = numpy.where(origins == _NO_ORIGIN, defaults, origins)
+        return _assign_outputs(frame.iloc[:, :-2], origins)
+
+
+def _split_origins(frame: Any, by: Any, meta: Any) -> tuple[Any, Any, Any]:
+    """Returns the rows, the keys and the origins in the order of the group-by's input."""
+    origins = frame.iloc[:, -1].to_numpy()
+    order = origins.argsort()
+    by = [key.take(order) if isinstance(key, pandas.Series) else key for key in by]
+    return _drop_origins(frame, meta).take(order), by, origins[order]
+
+
+def _transform_with_origins(
+    function: Any, metas: tuple[Any, Any], frame: Any, by: Any, /, **options: Any
 ) -> Any:
     """`metas` are those of the input and the result of `function`, which lack the origins."""
     input_meta, result_meta = metas
-    origins = frame.iloc[:, -1]
-    if is_shift:  # Dask sorts the rows in the same way.
-        origins = origins.sort_index()
-    frame = _drop_origins(frame, input_meta)
+    frame, by, origins = _split_origins(frame, by, input_meta)
     rows = apply_and_enforce(frame, by, _func=function, _meta=result_meta, **options)
     if len(rows) == 0:  # pandas can return no rows if all keys are null.
-        rows = rows.reindex(origins.index)
-    return _assign_outputs(rows, origins.to_numpy())
+        rows = rows.reindex(frame.index)
+    return _assign_outputs(rows, origins)
+
+
+def _find_positions(labels: Any, result: Any, meta: Any) -> Any:
+    """Returns the positions in `labels` of the rows of `result`, or None if it has other rows."""
+    if not isinstance(result, (pandas.Series, pandas.DataFrame)) or result.ndim != meta.ndim:
+        return None
+    if result.index.equals(labels):
+        return numpy.arange(len(labels))
+    if result.index.nlevels != labels.nlevels or not result.index.isin(labels).all():
+        return None
+    if not labels.is_unique:
+        raise ValueError(
+            "the result of a group-by's apply cannot be aligned with another frame, because its "
+            "function reorders or selects rows with duplicate index labels; set a unique index"
+        )
+    return labels.get_indexer(result.index)
+
+
+def _apply_with_origins(
+    function: Any, metas: tuple[Any, Any], frame: Any, by: Any, /, **options: Any
+) -> Any:
+    """Like `_transform_with_origins`, for a function that can return any rows of a group."""
+    input_meta, result_meta = metas
+    frame, by, origins = _split_origins(frame, by, input_meta)
+    group_function = function.keywords["func"]
+    calls = []
+
+    def record_call(group: Any, /, *arguments: Any, **keywords: Any) -> Any:
+        labels = group.index
+        calls.append((labels, group_function(group, *arguments, **keywords)))
+        return calls[-1][1]
+
+    rows = function(frame, by, **options, func=record_call)
+    # pandas calls the function in the order of the groups' numbers. Dropped rows have none.
+    group_options = {name: options[name] for name in ("observed", "dropna") if name in options}
+    numbers = frame.groupby(by, **group_options).ngroup().to_numpy()
+    origins = origins[numbers.argsort(kind="stable")]
+    results = []
+    result_origins: list[Any] = []
+    for labels, result in calls:
+        group_origins, origins = origins[: len(labels)], origins[len(labels) :]
+        if result is None:
+            continue
+        positions = _find_positions(labels, result, result_meta)
+        results.append(result)
+        if positions is None:
+            result_origins = []
+            break
+        result_origins.append(group_origins[positions])
+    if result_origins:
+        rows = pandas.concat(results)
+    rows = apply_and_enforce(_func=lambda: rows, _meta=result_meta)
+    return _assign_outputs(
+        rows, numpy.concatenate(result_origins or [numpy.full(len(rows), _NO_ORIGIN)])
+    )
+
+
+class AlignedApply(GroupByApply):
+    """An `apply` whose result is combined with another frame."""
 
 
 class RestoreOrder(Blockwise):
@@ -71,7 +159,7 @@ class RestoreOrder(Blockwise):
 
     @staticmethod
     def operation(frame: Any, meta: Any) -> Any:
-        return _drop_origins(frame.sort_values(_ORIGIN_COLUMN), meta)
+        return _drop_origins(frame.sort_values(_ORIGIN_COLUMN, kind="stable"), meta)
 
 
 class RestoreDivisions(Expr):
@@ -101,6 +189,52 @@ def _keeps_rows(group_by: Any) -> bool:
     return is_shift or isinstance(group_by, GroupByTransform)
 
 
+def _may_return_input_rows(node: Any) -> bool:
+    return (
+        type(node) is GroupByApply
+        and not node.group_keys
+        and callable(node.func)
+        and not node.known_divisions
+    )
+
+
+def _list_sources(combination: Any) -> list[Any]:
+    """Returns the nodes whose partitions `combination` combines, through blockwise ones."""
+    nodes, pending = {}, [combination]
+    while pending:
+        node = pending.pop()
+        if node._name not in nodes and node.ndim > 0:
+            nodes[node._name] = node
+            pending += node.dependencies() if isinstance(node, _PARTITIONWISE_CLASSES) else []
+    return [
+        node
+        for node in nodes.values()
+        if not isinstance(node, _PARTITIONWISE_CLASSES) or not node.dependencies()
+    ]
+
+
+def _align_applies(combination: Any) -> Any:
+    sources = _list_sources(combination)
+    applies = list(filter(_may_return_input_rows, sources))
+    others = [node for node in sources if not _may_return_input_rows(node)]
+    # Applies of the same groups have the same partitions, as has a source that derives from one.
+    if not others and len({tokenize(node.frame._name, node.by) for node in applies}) == 1:
+        return combination
+    ancestors = {node._name for other in others for node in other.find_operations(GroupByApply)}
+    replacements = {
+        node._name: AlignedApply(*node.operands) for node in applies if node._name not in ancestors
+    }
+
+    def replace_node(node: Any) -> Any:
+        if not isinstance(node, Expr) or node.ndim == 0:
+            return node
+        if node._name not in replacements and isinstance(node, _PARTITIONWISE_CLASSES):
+            replacements[node._name] = type(node)(*map(replace_node, node.operands))
+        return replacements.get(node._name, node)
+
+    return replace_node(combination) if replacements else combination
+
+
 def register_transform(uses_coflow: Callable[[Any], bool]) -> None:
     lower_builtin = GroupByApply._lower
     compute_builtin_divisions = GroupByApply._divisions
@@ -110,25 +244,38 @@ def register_transform(uses_coflow: Callable[[Any], bool]) -> None:
         return _keeps_rows(group_by) and uses_coflow(group_by)
 
     def find_claims(group_by: Any) -> Any:
-        return set() if is_aligned(group_by) else find_builtin_claims(group_by)
+        has_input_partitions = is_aligned(group_by) or isinstance(group_by, AlignedApply)
+        return set() if has_input_partitions else find_builtin_claims(group_by)
 
     def lower_group_by(group_by: Any) -> Any:
-        if not is_aligned(group_by) or not group_by.need_to_shuffle:
+        is_apply = isinstance(group_by, AlignedApply)
+        if not is_apply and not (is_aligned(group_by) and group_by.need_to_shuffle):
             return lower_builtin(group_by)
         frame, meta = group_by.frame, group_by._meta
-        rows = lower_builtin(
-            group_by.substitute_parameters({"frame": AssignOrigins(frame), "meta": meta})
-        )
-        is_shift = isinstance(group_by, GroupByShift)
+        with_origins = group_by.substitute_parameters({"frame": AssignOrigins(frame), "meta": meta})
+        # Unlike the lowered function of a shift, `grp_func` does not sort the rows by label.
         function = functools.partial(
-            _apply_with_origins, rows.dask_func, (frame._meta, meta), is_shift
+            _apply_with_origins if is_apply else _transform_with_origins,
+            group_by.grp_func,
+            (frame._meta, meta),
         )
-        rows = rows.substitute_parameters(
+        rows = lower_builtin(with_origins).substitute_parameters(
             {"dask_func": function, "meta": _assign_outputs(meta, numpy.empty(0, "int64"))}
         )
-        shuffle = Shuffle(rows, _OUTPUT_COLUMN, frame.npartitions, method=group_by.shuffle_method)
-        return RestoreDivisions(RestoreOrder(shuffle[rows.columns[:-1]], meta), group_by.divisions)
+        if is_apply:
+            rows = AssignMissingOrigins(rows)
+        if with_origins.need_to_shuffle:
+            rows = Shuffle(rows, _OUTPUT_COLUMN, frame.npartitions, method=group_by.shuffle_method)
+        return RestoreDivisions(RestoreOrder(rows[rows.columns[:-1]], meta), group_by.divisions)
 
+    def replace_lowering(node_class: Any) -> None:
+        lower_combination = node_class._lower
+        node_class._lower = lambda node: lower_combination(
+            _align_applies(node) if uses_coflow(node) else node
+        )
+
+    for node_class in (MaybeAlignPartitions, OpAlignPartitions, UFuncAlign):
+        replace_lowering(node_class)
     GroupByApply._lower = lower_group_by
     GroupByApply._divisions = lambda group_by: (
         group_by.frame.divisions if is_aligned(group_by) else compute_builtin_divisions(group_by)
