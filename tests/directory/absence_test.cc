@@ -202,6 +202,57 @@ TEST_F(AbsenceTest, KnownBugShardOfALateProcessIsAbsentAfterAllHostsRestart) {
   EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable), "errors");
 }
 
+// K2060. The lead gets the new record of machine 1 first, and the earlier one from the joiner.
+TEST_F(AbsenceTest, LeadThatLoadsAnEarlierIncarnationAfterTheNewOneAwaitsItsRenewals) {
+  Start({.listed_count = 2}, 1);
+  ServeOwnShards();
+  GetMachine(1).Submit(ServeRequest{AddressedNetwork::kService, {.shard_ids = {20}}});
+  network->RunFor(5s);
+  Isolate(2);
+  Machine& lead = GetMachine(0);
+  for (const size_t index : {0, 1}) GetMachine(index).Kill();
+  GetMachine(1).StartListed();
+  network->RunFor(1200ms);
+  // The changes make the new record outrank the earlier one.
+  for (size_t count = 2; count < 8; ++count, network->RunFor(50ms)) Serve(1, MakeShardIds(count));
+  lead.StartListed();
+  ASSERT_TRUE(network->RunUntil([&] { return lead.ListHosts().size() == 2; }, 50ms));
+  network->is_blocked = [](size_t from, size_t to) { return from != 0 && to != 0; };
+  GetMachine(2).Gather({0}, "query", 1s);
+  ASSERT_TRUE(network->RunUntil([&] { return lead.ListHosts().size() == 3; }, 1s));
+  network->is_blocked = nullptr;
+  network->RunFor(1s);
+  ExpectShardError(lead, kUnservedShard, ErrorCode::kNotFound);
+  ExpectShardError(lead, 20, ErrorCode::kUnavailable);
+  network->RunFor(30s);
+  ExpectShardError(lead, 20, ErrorCode::kNotFound);
+}
+
+// K2065. The joiners' registrations fill several pages.
+TEST_F(AbsenceTest, AwaitedShardsOfStoppedJoinersSurviveRepeatedLoads) {
+  constexpr size_t kJoinerCount = 12;
+  Start({.listed_count = 2}, kJoinerCount);
+  for (size_t index = 0; index < 2 + kJoinerCount; ++index) {
+    std::vector<uint64_t> shard_ids = MakeShardIds(4000, 100);
+    for (uint64_t& shard_id : shard_ids) shard_id += index;
+    Serve(index, shard_ids);
+  }
+  network->RunFor(5s);
+  for (size_t index = 2; index < 2 + kJoinerCount; ++index) GetMachine(index).Stop();
+  for (const size_t index : {0, 1, 0}) {
+    network->RunFor(1s);
+    Machine& lead = GetMachine(index);
+    lead.Stop();
+    lead.StartListed();
+    network->RunFor(2s);
+    for (uint64_t shard_id = 2; shard_id < 2 + kJoinerCount; ++shard_id)
+      ExpectShardError(lead, shard_id, ErrorCode::kUnavailable);
+    ExpectShardError(lead, kUnservedShard, ErrorCode::kNotFound);
+  }
+  network->RunFor(25s);
+  ExpectShardError(GetMachine(0), 2, ErrorCode::kNotFound);
+}
+
 // K1955. The listed hosts have no data directories.
 TEST_F(AbsenceTest, ShardOfAJoinerIsUnavailableAfterAllListedHostsRestart) {
   Start({.listed_count = 2}, 1);
@@ -248,6 +299,35 @@ TEST_F(AbsenceTest, ReplicaOfAnotherVersionDoesNotReplaceALostHost) {
   EXPECT_THAT(gather_shard(std::nullopt), ElementsAre(Pair(0, ErrorCode::kUnavailable)));
   network->RunFor(11min);
   EXPECT_THAT(gather_shard(std::nullopt), ElementsAre(Pair(0, ErrorCode::kNotFound)));
+}
+
+// K2064.
+TEST_F(AbsenceTest, VersionOfWeightZeroDoesNotReplaceAnAwaitedOne) {
+  Start({.listed_count = 3});
+  const auto serve_version = [&](size_t index, const char* version, uint32_t weight) {
+    GetMachine(index).Submit(ServeRequest{
+        AddressedNetwork::kService, {.shard_ids = {0}, .version = version, .weight = weight}});
+  };
+  const auto restart_host = [&] {
+    GetMachine(1).Kill();
+    GetMachine(1).StartListed();
+    network->RunFor(300ms);
+  };
+  const auto expect_reply = [&](const char* text) {
+    network->RunFor(1s);
+    EXPECT_THAT(WaitForGather(GetMachine(0).Gather({0}, "query", 1s)).replies,
+                ElementsAre(Pair(0, text)));
+  };
+  serve_version(1, "v1", 100);
+  serve_version(2, "v2", 0);
+  network->RunFor(5s);
+  restart_host();
+  for (Machine& lead : network->machines) ExpectShardError(lead, 0, ErrorCode::kUnavailable);
+  serve_version(1, "v1", 100);
+  expect_reply("v1/0/query");
+  restart_host();
+  network->RunFor(30s);
+  expect_reply("v2/0/query");
 }
 
 // K2007.
@@ -312,6 +392,13 @@ TEST_P(RenewalTest, ShardIsUnavailableUntilTheRenewalTimeout) {
   if (has_timely_process_) ExpectCompleteGather(GetMachine(0), {server_index_});
   network->RunFor(5s);
   ExpectErrors(kLateShard, ErrorCode::kNotFound);
+}
+
+TEST_P(RenewalTest, TimelyProcessAnswersSoonAfterTheRestart) {
+  Restart(GetServer());
+  network->RunFor(300ms);
+  if (has_timely_process_) ExpectCompleteGather(GetMachine(0), {server_index_});
+  ExpectShardError(GetMachine(0), kLateShard, ErrorCode::kUnavailable);
 }
 
 TEST_P(RenewalTest, LeadsThatStartLaterAwaitTheRenewalForNoLonger) {

@@ -49,6 +49,11 @@ class Directory {
   const ServiceEntry* FindService(uint32_t owner_uid, std::string_view service) {
     return table_.FindService(owner_uid, service);
   }
+  // The same for the registrations whose processes may still renew them.
+  [[nodiscard]] const ServiceEntry* FindAwaitedService(uint32_t owner_uid,
+                                                       std::string_view service) const {
+    return table_.GetRenewals().FindService(owner_uid, service);
+  }
   // Increases whenever the result of a look-up may have changed.
   [[nodiscard]] uint64_t GetChangeCount() const { return table_.GetChangeCount(); }
   // Before kLoaded, look-ups may lack hosts that have served for a long time.
@@ -123,6 +128,8 @@ class Directory {
   void ExpectHost(HostId host);
   // Sends digests to a few hosts of the cluster file that may still be inactive.
   void ActivateListedHosts();
+  // For a record that arrives during the load, after that of its host's later incarnation.
+  void HandleEarlierIncarnation(const RecordFrame& frame);
   void HandleAwaitedRenewals(const RecordFrame& frame);
   // Learns from a record with this host's id what an earlier incarnation has served.
   void HandleOwnRecord(const RecordVersion& version, Bytes bytes);

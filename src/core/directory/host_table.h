@@ -48,7 +48,7 @@ class HostTable {
   void AddLostRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
   // Awaits the renewal of those `registrations` of an earlier incarnation that `host` lacks.
   void AwaitRenewals(HostId host, std::span<const ShardRegistration> registrations, Time expiry);
-  RenewalTable& GetRenewals() { return renewals_; }
+  [[nodiscard]] const RenewalTable& GetRenewals() const { return renewals_; }
   // Puts a host of the cluster file on the rings for a short time, although it has no live record.
   void AddExpectedHost(HostId host);
   [[nodiscard]] bool HasExpectedHosts() const { return !expected_hosts_.empty(); }

@@ -65,14 +65,29 @@ void RecordPuller::HandleQuery(HostId peer, const RecordQueryFrame& frame,
                               .may_fill_datagrams = page_bytes == kMaxPageBytes,
                               .includes_lost_bytes = frame.accepts_lost_records};
   RecordTransport::SentSize sent;
-  const std::optional<HostId> next_host = store_.VisitRecords(
+  const RenewalTable::Entries& entries = renewals.GetEntries();
+  auto entry = frame.accepts_lost_records ? entries.lower_bound(frame.first_host) : entries.end();
+  const auto post_entry = [&] {
+    transport_.PostRenewals(peer, entry->first, entry->second, sent, options);
+    ++entry;
+  };
+  // A host can have an entry and no record, because a load does not bring tombstones.
+  const auto has_entry_before = [&](std::optional<HostId> host) {
+    return entry != entries.end() && (!host || RecordStore::HostLess()(entry->first, *host));
+  };
+  const auto post_entries_before = [&](std::optional<HostId> host) {
+    while (has_entry_before(host) && sent.byte_count < page_bytes) post_entry();
+  };
+  std::optional<HostId> next_host = store_.VisitRecords(
       frame.buckets, frame.first_host, [&](HostId host, const StoredRecord& record) {
+        post_entries_before(host);
         if (sent.byte_count >= page_bytes) return false;
         transport_.PostRecord(peer, host, record, sent, options);
-        if (const auto* entry = frame.accepts_lost_records ? renewals.FindEntry(host) : nullptr)
-          transport_.PostRenewals(peer, host, *entry, sent, options);
+        if (entry != entries.end() && entry->first == host) post_entry();
         return true;
       });
+  post_entries_before(next_host);
+  if (has_entry_before(next_host)) next_host = entry->first;
   transport_.PostFrame(
       peer, RecordPageFrame{frame.request_id, static_cast<uint32_t>(sent.frame_count), next_host,
                             is_loaded, awaits_silent_hosts});

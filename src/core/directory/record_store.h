@@ -25,6 +25,11 @@ struct StoredRecord {
 
 class RecordStore {
  public:
+  // The order of VisitRecords.
+  struct HostLess {
+    bool operator()(HostId left, HostId right) const { return GetKey(left) < GetKey(right); }
+  };
+
   // A pointer to a record is valid until the next SetVersion or Erase.
   [[nodiscard]] const StoredRecord* Find(HostId host) const {
     const auto found = records_.find(GetKey(host));

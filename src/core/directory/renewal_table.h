@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "core/directory/record_store.h"
 #include "core/directory/shard_index.h"
 #include "core/services.h"
 
@@ -21,6 +22,7 @@ class RenewalTable {
     Time expiry = Time::min();
     std::vector<ShardRegistration> registrations;  // Not empty.
   };
+  using Entries = absl::btree_map<HostId, Entry, RecordStore::HostLess>;
   // Gets an entry that has expired and is erased. It may add the entry again.
   using ExpiryCallback = std::function<void(HostId, const std::vector<ShardRegistration>&)>;
 
@@ -40,7 +42,9 @@ class RenewalTable {
     const auto found = entries_.find(host);
     return found == entries_.end() ? nullptr : &found->second;
   }
-  const ServiceEntry* FindService(uint32_t owner_uid, std::string_view service) {
+  [[nodiscard]] const Entries& GetEntries() const { return entries_; }
+  [[nodiscard]] const ServiceEntry* FindService(uint32_t owner_uid,
+                                                std::string_view service) const {
     return index_.FindService(owner_uid, service);
   }
 
@@ -50,7 +54,7 @@ class RenewalTable {
 
   NodeServices& services_;
   ExpiryCallback on_expiry_;
-  absl::btree_map<HostId, Entry> entries_;
+  Entries entries_;
   absl::btree_set<std::pair<Time, HostId>> expiries_;
   ShardIndex index_;
   Timer timer_{services_.timers, [this] { ExpireEntries(); }};

@@ -84,7 +84,7 @@ void ShardIndex::ReplaceRegistrations(Time now, HostId host,
   }
 }
 
-ServiceEntry* ShardIndex::FindService(uint32_t owner_uid, std::string_view service) {
+const ServiceEntry* ShardIndex::FindService(uint32_t owner_uid, std::string_view service) const {
   const auto found = services_.find(KeyLess::Key(owner_uid, service));
   return found == services_.end() ? nullptr : &found->second;
 }

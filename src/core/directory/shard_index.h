@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <map>
+#include <utility>
 
 #include "wire/host_record.h"
 
@@ -37,7 +38,10 @@ class ShardIndex {
   // Takes time in proportion to the two lists.
   void ReplaceRegistrations(Time now, HostId host, std::span<const ShardRegistration> old_list,
                             std::span<const ShardRegistration> new_list);
-  ServiceEntry* FindService(uint32_t owner_uid, std::string_view service);
+  [[nodiscard]] const ServiceEntry* FindService(uint32_t owner_uid, std::string_view service) const;
+  ServiceEntry* FindService(uint32_t owner_uid, std::string_view service) {
+    return const_cast<ServiceEntry*>(std::as_const(*this).FindService(owner_uid, service));
+  }
   // The hosts that have a shard for which `registration` answers in the same version.
   absl::btree_set<HostId> ListReplicas(const ShardRegistration& registration);
 

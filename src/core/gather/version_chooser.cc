@@ -126,7 +126,8 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
   if (!version) {
     if (!request.IsById()) return VersionChoice{};
     VersionDraw::Outcome outcome{service->versions.begin()->first};
-    if (service->versions.size() > 1) outcome = make_draw().Draw();
+    if (service->versions.size() > 1 || service->versions.begin()->second.weight_sum == 0)
+      outcome = make_draw().Draw();
     version = std::move(outcome.version);
     if (has_versions) finality = outcome.finality;
   } else if (request.IsById() && !request.served_version) {
