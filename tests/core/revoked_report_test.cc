@@ -437,6 +437,20 @@ TEST_F(RevokedReportTest, ReceiverThatIsRemovedDuringACancelGetsTheMissAfterTheU
 }
 
 // K1991. The lead drops its announcement after copy_retention.
+TEST_F(RevokedReportTest, ReceiverGetsTheMissAfterARemovalBeyondCopyRetention) {
+  Start({.host_count = 8, .node = {.copy_retention = 10s}});
+  StoreFirstOfTwoFlows({.timeout = 600s});
+  const Log read = GetHost(kReceiver).Submit(ReadRequest{coflow.spec});
+  cluster->RunFor(2s);
+  cluster->GetFabric().Partition({kReceiver});
+  cluster->SetMembers({kReceiver}, /*is_member=*/false);
+  ASSERT_EQ(GetError(GetHost(kLead).Submit(CancelRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(40s);
+  cluster->SetMembers({kReceiver}, /*is_member=*/true);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_TRUE(cluster->RunUntil([&] { return read->GetLast<FlowData>() != nullptr; }, 30s));
+}
+
 TEST_F(RevokedReportTest, SenderGetsTheMissAfterARemovalBeyondCopyRetention) {
   Start({.host_count = 8, .node = {.copy_retention = 10s}});
   StoreFirstOfTwoFlows({.timeout = 600s});
