@@ -659,6 +659,39 @@ TEST_F(OrphanTest, ReceiverThatCouldNotWriteKeepsItsManifestsAfterAnUndoneRemova
   }
 }
 
+// K2075. Only the witnesses have the release, and a deputy erases it.
+TEST_F(OrphanTest, ReadReportsNoReleaseThatAnUndoneRemovalCanUndo) {
+  for (const bool is_partial : {false, true}) {
+    SCOPED_TRACE(is_partial);
+    StartWithOptions({.copy_retention = 10s});
+    const Coflow coflow =
+        Launch(4, {.timeout = 5s, .flows = {{0, 0, sender}, {1, 0, sender}}}, kFlowBytes);
+    ExpectOnTime(coflow);
+    cluster->RunFor(10s);
+    const std::vector<FlowId> flow_ids(is_partial ? 1 : 0, coflow.flows[0].id);
+    const ReleaseRequest release{.spec = coflow.spec, .flow_ids = flow_ids, .force_sync = true};
+    const ReadRequest read{.spec = coflow.spec, .flow_ids = flow_ids};
+    GetHost(0).GetFileSystem().FailAfterOperations(0);
+    ASSERT_EQ(GetError(GetHost(0).Submit(release)), ErrorCode::kUnavailable);
+    EXPECT_EQ(GetError(GetHost(0).Submit(read)), ErrorCode::kUnavailable);
+    EXPECT_EQ(GetReadError(coflow), ErrorCode::kUnavailable);
+    if (is_partial) {
+      const ReadRequest other_read{.spec = coflow.spec, .flow_ids = {coflow.flows[1].id}};
+      EXPECT_EQ(GetError(GetHost(0).Submit(other_read)), std::nullopt);
+    }
+    GetHost(0).LosePower();
+    RemoveReceiverTemporarily();
+    StartHosts({0});
+    EXPECT_EQ(ReadVerified(coflow, 0, kFlowBytes).size(), 2U);
+    // This Read waits for the sync of the repeated Release.
+    GetHost(0).GetDisk().SetOptions({.sync_latency = 500ms});
+    const Log repeated_release = GetHost(0).Submit(release);
+    cluster->RunFor(10ms);
+    EXPECT_EQ(GetError(GetHost(0).Submit(read)), ErrorCode::kNotFound);
+    EXPECT_EQ(GetError(repeated_release), std::nullopt);
+  }
+}
+
 TEST_F(OrphanTest, RollbackDuringAnUndoneRemovalUndoesNoRelease) {
   for (const Duration run_time : {1ms, 4000ms, 30'000ms}) {
     SCOPED_TRACE(run_time.count());

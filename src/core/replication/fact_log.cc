@@ -218,6 +218,14 @@ void FactLog::WaitUntilCommitted(std::optional<Duration> sync_delay,
       });
 }
 
+bool FactLog::AreFactsDurable(CoflowKey key, FactKind kind) const {
+  const FactTable::Map& facts = table_.GetFacts();
+  const LogSequence durable_sequence = log_.GetStore().GetDurableSequence();
+  return std::all_of(
+      facts.lower_bound({key, kind, 0}), facts.lower_bound({key, kind, FactId::kAllIndexes}),
+      [&](const auto& fact) { return fact.second.log_sequence <= durable_sequence; });
+}
+
 void FactLog::AdvanceSyncedVersion(FactVersion version) {
   if (!IsOfOtherHistory(version)) table_.AdvanceSyncedVersion(version);
 }

@@ -105,6 +105,12 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
   // The same, but it waits only for the witnesses, so it also ends if this host's disk has failed.
   void WaitUntilReplicated(std::optional<Duration> sync_delay, std::function<void()> callback);
+  // The same, but it waits only for this host's disk, and starts the sync at once.
+  void WaitUntilDurable(std::function<void()> callback) {
+    log_.WaitUntilDurable(0s, std::move(callback));
+  }
+  // Whether this host's disk has the current value of every fact of `key` and `kind`.
+  [[nodiscard]] bool AreFactsDurable(CoflowKey key, FactKind kind) const;
   // Tells a witness that this host's disk has the committed changes. Even if a deputy then
   // erases their replicas, a disk that lacks one of those changes does not count as current.
   void ReportSyncedVersion();

@@ -177,7 +177,7 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
                                          view.spec.id)
                                    .value());
   }
-  return AdvanceRead(operation);
+  return AdvanceRead(handle, operation);
 }
 
 // A host without a record takes the flows of a recent miss for missing, so the record precedes
@@ -320,11 +320,30 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
           }
         });
   }
+  return CheckReleaseTimeout(operation);
+}
+
+std::optional<NodeReply> Readers::CheckReleaseTimeout(Operation& operation) {
   if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
     return std::nullopt;
   return facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
-                                       "the release of coflow {} is not durable yet", view.spec.id)
+                                       "the release of coflow {} is not durable yet",
+                                       operation.view->spec.id)
                                  .value());
+}
+
+// The witnesses' record does not suffice: a deputy erases it if this host is removed, and the disk
+// restores the flows if that removal is undone.
+std::optional<NodeReply> Readers::WaitForDurableRelease(RequestHandle handle,
+                                                        Operation& operation) {
+  if (!std::exchange(operation.is_committing, true)) {
+    operation.expiry = kNever;
+    facts_.WaitUntilDurable([this, handle, key = operation.view->key] {
+      if (Operation* waiting = operations_.Find(key, handle)) waiting->is_committing = false;
+      NoteChange(key);
+    });
+  }
+  return CheckReleaseTimeout(operation);
 }
 
 // A commit confirms the table. A release that has found nothing to write needs a ballot check,
@@ -336,7 +355,7 @@ std::optional<NodeReply> Readers::FinishRelease(RequestHandle handle, Operation&
   return *confirmed ? NodeReply(Done{}) : std::move(confirmed->error());
 }
 
-std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
+std::optional<NodeReply> Readers::AdvanceRead(RequestHandle handle, Operation& operation) {
   const CoflowView& view = *operation.view;
   const CoflowSpec& spec = view.spec;
   Holding* holding = inventory_.FindHolding(view.key);
@@ -391,6 +410,8 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   if (holding != nullptr && holding->state == HoldingState::kReleased && !has_expired_early) {
     if (!has_record && !outcome.IsFailure(spec))
       return facts_.ExplainError(MakeUnknownOutcomeError(spec));
+    if (!facts_.AreFactsDurable(view.key, FactKind::kReceiver))
+      return WaitForDurableRelease(handle, operation);
     return MakeError(ErrorCode::kNotFound,
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
         .value();
@@ -423,7 +444,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
                      "neither this host nor its witnesses have the manifest of coflow {}", spec.id)
         .value();
   }
-  return CollectFlows(operation, *holding, outcome.IsSuccess());
+  return CollectFlows(handle, operation, *holding, outcome.IsSuccess());
 }
 
 // This host forgets a release retry_period after the deadline, and `coflow recover` can lose any
@@ -490,8 +511,8 @@ Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) 
       .value();
 }
 
-std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& holding,
-                                               bool is_success) {
+std::optional<NodeReply> Readers::CollectFlows(RequestHandle handle, Operation& operation,
+                                               Holding& holding, bool is_success) {
   const Manifest& manifest = *holding.manifest;
   // Lost commits can have added flows to the manifest, and acknowledged them.
   const bool is_outdated =
@@ -508,6 +529,7 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
   FlowData& data = operation.data;
   data.flows.reserve(count);
   PayloadSlicer slicer(manifest.CountAbsentFlows() > 0 ? 1 : std::min(count, 4 * kSliceSize));
+  bool are_releases_durable = false;
   for (size_t& index = operation.next_index; index < end; ++index) {
     const ManifestFlow* flow =
         reads_all ? &manifest.GetFlows()[index] : manifest.FindFlow(operation.flow_ids[index]);
@@ -515,6 +537,10 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
     if (flow != nullptr && flow->state == FlowState::kStored) {
       data.flows.push_back({id, flow->attempt.checksum, holding.storage.GetPayload(*flow, slicer)});
       continue;
+    }
+    if (flow != nullptr && flow->state == FlowState::kReleased && !are_releases_durable) {
+      are_releases_durable = facts_.AreFactsDurable(holding.key, FactKind::kReceiver);
+      if (!are_releases_durable) return WaitForDurableRelease(handle, operation);
     }
     if (flow != nullptr ? flow->state == FlowState::kReleased : is_success) {
       if (reads_all) continue;

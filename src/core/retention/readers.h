@@ -71,8 +71,13 @@ class Readers {
   std::optional<NodeReply> AdvanceOperation(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> FinishRelease(RequestHandle handle, Operation& operation);
-  std::optional<NodeReply> AdvanceRead(Operation& operation);
-  std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding, bool is_success);
+  std::optional<NodeReply> AdvanceRead(RequestHandle handle, Operation& operation);
+  std::optional<NodeReply> CollectFlows(RequestHandle handle, Operation& operation,
+                                        Holding& holding, bool is_success);
+  // For a read that would report a release while FactLog::AreFactsDurable is false.
+  std::optional<NodeReply> WaitForDurableRelease(RequestHandle handle, Operation& operation);
+  // Returns an error once the operation has waited too long for the sync of a release.
+  std::optional<NodeReply> CheckReleaseTimeout(Operation& operation);
   [[nodiscard]] NodeReply ReadUnrecordedFlows(Operation& operation) const;
   [[nodiscard]] std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                         const Holding* holding) const;

@@ -2,10 +2,11 @@
 """S6, S8 (K2075): an undone removal undoes a release that Read has reported on a full disk.
 
 Host 0 has two flows of a complete coflow. Another process fills its file system, and the job then
-releases them, which only the witnesses record. Release fails as not durable yet, but Read reports
-the release and the sender erases its copies. The daemon is killed, and the other hosts list it in
+releases them, which only the witnesses record. Release fails as not durable yet, and the sender
+erases its copies. The job calls Read. The daemon is killed, and the other hosts list it in
 removed_host_ids for longer than copy_retention. The operator frees the space, lists the host again
-and starts it with its intact disk. Read must neither return the flows nor report their loss.
+and starts it with its intact disk. Read must not report the loss of the flows, and may return them
+only if it has not reported their release. A repeated Release must then take effect.
 
 --control declares no removal.
 """
@@ -59,7 +60,8 @@ async def check_release(cluster, options):
     await asyncio.sleep(3)
     read = await support.wait_for_call(coflow.start_call(RECEIVER, "read"), 15)
     print(f"Read before the removal: {support.describe_result(read)}")
-    support.require(read.get("error") == "NotFoundError", "Read does not report the release")
+    support.require("error" in release and "error" in read, "the release is durable, or is absent")
+    has_reported_release = read["error"] != "UnavailableError"
     print("Copies:", (await cluster.get_metrics(SENDER))["held_copies"])
 
     await cluster.stop_node(RECEIVER)
@@ -77,7 +79,18 @@ async def check_release(cluster, options):
     print(f"Read: {support.describe_result(read)}")
     if read.get("error") in ("NotFoundError", "OutcomeUnknownError"):
         return []
-    return [f"Read has reported the release, and now gives {support.describe_result(read)}"]
+    if has_reported_release:
+        return [f"Read has reported the release, and now gives {support.describe_result(read)}"]
+    if "error" in read:
+        return [f"Read of an intact disk gives {support.describe_result(read)}"]
+
+    release = await support.wait_for_call(coflow.start_call(RECEIVER, "release"), 15)
+    read = await support.wait_for_call(coflow.start_call(RECEIVER, "read"), 15)
+    results = f"{support.describe_result(release)}; Read: {support.describe_result(read)}"
+    print(f"Repeated Release: {results}")
+    if "error" not in release and read.get("error") == "NotFoundError":
+        return []
+    return [f"the repeated Release has no effect: {results}"]
 
 
 support.run_scenario(check_release, support.create_parser(__doc__))
