@@ -55,7 +55,7 @@ These come from reading the code, and have no test yet.
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 1,300 simulated schedules (U41).
 - `prune` once did not free the holding of a removed lead. It did in 240 simulated combinations; see [erasure-evidence.md](erasure-evidence.md).
 - Dask: after a right merge on the name of an index, a later P2P shuffle turns integer keys into floats (seeds 1126 and 1169 of the chains).
-- Dask: `groupby(dropna=False).nunique()` loses the null group, also with P2P. Arithmetic with a group-by's `apply` that was first persisted, or passed through `cumsum`, is probably still misaligned (K2062).
+- Dask: `groupby(dropna=False).nunique()` loses the null group, also with P2P.
 - Dask: `.loc[a:b]` raised `KeyError` after an outer merge on an index's name. Planning 60 chained group-bys raised `RecursionError` before the fix of K1981.
 - The gRPC bridge gave four gathers the replies of the next version, when an upgrade followed a pause of the daemon. That was before the fix of K1985.
 - If the preferred replica of 12 shards is silent, all of them go to one other replica, as in K1871.

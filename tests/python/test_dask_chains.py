@@ -539,3 +539,13 @@ def test_repartition_after_split_out_above_the_partition_count() -> None:
     frame = dask.dataframe.from_pandas(create_events(), 2).shuffle(["key"], shuffle_method="coflow")
     maxima = frame.groupby(["key"]).max(split_out=4).repartition(npartitions=2)
     assert len(maxima.compute()) == create_events().key.nunique()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K2023")
+@pytest.mark.usefixtures("dask_client")
+def test_persisted_apply_is_aligned_with_its_input() -> None:
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(create_events(), 4).clear_divisions()
+        groups = frame.groupby("key", group_keys=False).value
+        sums = groups.apply(pandas.Series.cumsum, meta=("value", "int64")).persist()
+        assert len((frame.value - sums).compute()) == ROW_COUNT
