@@ -104,8 +104,9 @@ These come from reading the code, and have no test yet.
 
 ## Overload
 
-- **Five of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss a target,** on a contended host: `shared-cpu`, `every-cpu`, `sender-cpu`, `callback` and `receiver-cpu`.
-  `every-cpu` [oscillates](mixed-overload.md#what-failed), and is below 0.6.0. `receiver-cpu` had 90, 34 and 26 in its one undisturbed run, which is undiagnosed. The stored rows have not been measured since 0.5.0.
+- **Five of the nine gather rows of [the matrix](../docs/performance-one-machine.md#overload) miss a target.** `shared-cpu`, `sender-cpu`, `callback` and `receiver-cpu` did in 0.7.0, on a contended host.
+  `receiver-cpu` had 90, 34 and 26 in its one undisturbed run, which is undiagnosed. The stored rows have not been measured since 0.5.0.
+  At cc6aa65f, `every-cpu` keeps [88%, 68% and 60%](../docs/performance-one-machine.md#an-overload-of-every-cpu), against targets of 85, 85 and 80, and [still oscillates](needless-shedding.md#every-cpu). Its capacity varies too much for three runs to rank two builds.
 - An expiry after withheld grants counts as a plan's victim, and so can start shedding, which narrows the rule that a planned wait is no sign of congestion. That change and the one for a full socket have no tests.
 - **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
@@ -156,8 +157,9 @@ These come from reading the code, and have no test yet.
 
 ## The data path
 
-- **A flow costs 2.2 times the CPU time of bare UDP,** against a target of 1.4, and `compare_probes.py --rate 1000` has 96% on time. A call still takes two iterations, three allocations and five system calls.
-  Prefetching gained a cold shard about 5%, and the code's layout nothing. The rest is probably cold branch prediction over 1,500 cache lines of code, so only less code or a profile-guided build removes it; see [working-set.md](working-set.md).
+- **At 0cff4a50, a flow costs 1.8 times the CPU time of bare UDP,** against a target of 1.6. Over half of it is in the kernel; see [what stands in the way](profile-guided-build.md#what-stands-in-the-way).
+- **There, a gather's p50 and p99 are 2.5 and 3.7 times bare UDP's,** against targets of 2 and 3. The lead's CPU time and the pacing of the largest gathers [stand in the way](gather-latency.md#what-stands-in-the-way).
+  Through `coflowd`, the p99 was 60 ms in two runs of three and 19 ms in the other, which is undiagnosed.
 - **One aggregator at 704 gathers a second has a p99 of 66 ms on 1.6 cores,** against targets of 30 ms and 1.2. In the simulator with jitter, about one seed in five has [only 90% to 97% on time](long-paths.md#the-headroom-of-a-busy-port), which is undiagnosed.
 - **The capacity is 25% to 42% of the TLS program's at 2 KB, and 81% at 20 KB,** against targets of 50% and 100%; see [request-batches.md](request-batches.md#results). The lead's event loop is the limit, with a flat profile.
   Only gathers with equal sets of hosts form batches, and a new lead forms none for its first six gathers. No batch has been measured on separate machines, where a hold costs latency.
@@ -165,7 +167,7 @@ These come from reading the code, and have no test yet.
 - **One node on four cores has 81% on time at 2,000 gathers a second,** against a target of 99.9%, and holds 1,000. Three cores carry 2.2 times what one does, against 2.5 times, and one core has 60% of the minimal program's rate.
   The planner's thread is the limit, and an overload sustains itself there; see [several-cores.md](several-cores.md).
 - On a busy machine, three CPUs carried 75,000 flows of 20 KB a second, against 93,000 in 0.6.0, and used only 1.1 cores. That is undiagnosed.
-- **A cold flow through `coflowd` takes 0.96 of 0.6.0's CPU time,** against a target of 0.7. Its three wake-ups remain, and profile-guided optimization would gain 7%; see [daemon-exchange.md](daemon-exchange.md).
+- **At 0cff4a50, a cold flow through `coflowd` takes 0.91 of the CPU time of 0.7.0,** which took 0.96 of 0.6.0's. The target is 0.7 of 0.6.0's. Its three wake-ups remain; see [daemon-exchange.md](daemon-exchange.md).
   An idle daemon uses about 2 ms of CPU time a second.
 - A [streamed reply](large-replies.md) whose sender stalls, or is much slower than its link, costs drops or time. Replies of a few hundred KB take 1.1 times as long as in 0.6.0.
 - A `reload` of 2,000 hosts blocks the event loop for 1 to 2 ms, against a target of 1.
