@@ -263,3 +263,19 @@ promise. The CPU time is the daemons'. The target for gathers is 92% on time.
 | Recomputable, one run | 92.4 | | 310 | |
 
 Every sender of a stored coflow syncs a second copy. One disk cannot do that for 512 hosts, so the leads shed three quarters of the coflows.
+
+## Release 0.7.0: search on noisy machines
+
+On 2,000 hosts, of which a quarter were on slow VMs, `search` ran through `coflowd` with three replicas, once for each row.
+
+| Rate, duration | Gathers on time, % | On time a second | Stored coflows from 100 ms on time, % |
+|---|---|---|---|
+| 3,000 a second, 60 s | **74.0** | 2,020 | **0.6** |
+| Twice that, 12 s | 57.2 | 3,110 | 0 |
+| Five times, 20 s | 21.9 | 3,000 | 0 |
+| Bare UDP at 3,000 a second, with uniform traffic | 81.2 | | 32.8 with one replica |
+
+The targets are no more missed gathers than bare UDP has, stored coflows within 10 points, and no fewer gathers on time a second in an overload. Only the last is met.
+A stored coflow has no replicas, so it waits for the slowest machine, and in 0.7.0 [its traffic swamped that machine](probe-intervals.md). Most stored coflows were then shed.
+
+These runs had 11 to 16 **late notices** each, and one **priority split** of 212 ms in all. They waited only 3 s for their last requests, and many had not ended by then, so they do not check P4.

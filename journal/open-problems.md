@@ -62,6 +62,10 @@ These come from reading the code, and have no test yet.
 - With a round trip of 60 ms and 15% loss, 37% of the coflows of 3 s missed, against none with 0.7.0. That was before the fix of K1971.
 - A nested gather by host that fails seems to bind `""` for its service. The alias of a version of over 55 characters is truncated.
 - The package's `postinst` starts a stopped daemon during an upgrade. `doctor` skips joiners while its directory loads.
+- While a `Release` of over 1,024 flow ids is between two slices, a `Read` may report a flow whose release is not yet written. After a failed `Release` on a full disk and a long removal, `Read` may give `data_loss`.
+- Beside daemons of 0.7.0, a restart still made served shards `not_found`. So does a service without shard ids that renews over 1 s late.
+- In a build in which two hosts count as wide, seed 6000055 of `operations` kept a mirror for over 60 s. Seed 6400057 of `many-disks` has a notice that is late by under 1 µs, also in 0.7.0.
+- With replies of several MB, a lead's peak memory was up to twice that of 0.7.0, within its quota.
 
 ## The independent check
 
@@ -122,8 +126,9 @@ These come from reading the code, and have no test yet.
 - The controller's constants were chosen partly on `SheddingTest` and `CapacityTest`, so those tests are no independent evidence for it.
 - In the simulator, stored coflows keep only 27% to 65% of the capacity when every CPU is overloaded.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
-- **With `search` through 2,000 daemons, 74% of the gathers and under 1% of the stored coflows are on time on noisy machines.** On quiet ones, a slightly earlier build had 88% to 91%, and 38% to 40%.
-  A shuffle of 80 GB cost the gathers 5 to 12 points on the first, and under one on the second; see [the runs](search-on-machines.md#the-fifth-question).
+- **With `search` through 2,000 daemons, commit 0957533d misses 1.1 to 2.7 times as many gathers as bare UDP, and 21% to 58% of its stored coflows are on time;** see [what stands in the way](where-the-time-goes.md#what-stands-in-the-way-now).
+  It has not run on a noisy cluster of that size, nor with faults. Three of about 270,000 coflows had a late notice there; the two that were examined were on slow machines.
+- A host on a slow machine still gets about 100 Pings a second, and `Threshold` or `Outlier` frames on most datagrams. Beside a shuffle of 80 GB, two thirds of the short stored coflows were shed.
 - The start of a shuffle in a separate job, whose client is [not paced](shuffle-start.md), probably costs the gathers of its senders a few points for a second.
 - A client that closes while large bulk `Send`s are [paced](shuffle-start.md) can drop a lazy release that follows them, for longer after the call than without the pacing.
 - A flow of a stored fan-out [still costs](stored-flow-cost.md#what-stands-in-the-way) 11 datagrams and up to three syncs.
@@ -240,7 +245,6 @@ These come from reading the code, and have no test yet.
 
 - Runs of embedded nodes on 250 VMs have 1 to 3 late notices each, and one run on 56 VMs at 10 times the rate had one. They come in a run's first seconds,
   and are [unexplained](late-notices.md#the-recorder-on-250-machines).
-- A run on 56 VMs that lost one machine's record had [two reports](gathers-on-machines.md#release-050) of `P3/wrong-dscp`. The lost record probably explains them.
 - The performance campaign has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
 - [Several benchmarks](earlier-figures.md), Dask's among them, were not run again for 0.7.0.

@@ -98,7 +98,14 @@ and only on 2,000 hosts does a gather meet a small part of the slow ones.
 The last shard of a gather is usually a hedge. Do earlier or double hedges, or a lower threshold for outliers, shorten the tail on machines, and which changes to the stored coflows shorten their bursts?
 A machine's load is the same with 800 hosts on 100 VMs, where a gather still meets only a part of the machines, so the variants run there.
 
+The answers are [the table](where-the-time-goes.md#search-before-the-work-on-its-speed), [the variants](last-shards-on-machines.md) and [the causes of the shedding](needless-shedding.md).
+
 ## The eighth question
 
 Stored coflows now send half as many packets, one slow lead no longer starts the shedding of all, and the build is profile-guided. Each was measured on at most 800 hosts, mostly in single runs.
 What do they gain together on 2,000, in three runs in turn with 0.7.0 and bare UDP, and where does the time go now? Retries of bulk now back off for up to 16 s in a fleet of that size, which no smaller one shows. Does the shuffle of 80 GB still complete?
+
+The [performance page](../docs/performance-machines.md#search-through-the-daemons) has the figures. The gathers gained 0.4 to 3.4 points, which is far less than the 17 on the noisy cluster of 800 hosts, probably because this cluster was quiet.
+The shuffle completed in 50 s without faults. It has not met a fault with the new backoff.
+
+A first summary lacked the records of five machines, and had 5 to 11 reports of `P3/wrong-dscp` in every run of both builds. With those records there were none, which confirms that an incomplete set of records causes such reports.

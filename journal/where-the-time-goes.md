@@ -126,3 +126,38 @@ A handler's time is the reply's arrival, less its wait in the lead's socket and 
 
 **The stored coflows are the difference.** Without them and the skew, the daemons already miss two thirds as many gathers as bare UDP. A stored flow took 6.3 packets, 2.7 of them Receipts, and they come in bursts at one host.
 Meanwhile the calls to the other seven hosts of its machine wait in the tunnel. So the last shards were mostly on healthy machines that were busy with others' work, and no [rule for hedges](last-shards-on-machines.md) helped much.
+
+## `search` after the changes
+
+Commit 0957533d with the same trace, seeds and method, on another cluster that was about as quiet. This build is not profile-guided. Eight hosts had not been seen with their witnesses 15 s after the start, and the load began after 22 s.
+The [performance page](../docs/performance-machines.md#search-through-the-daemons) has three runs of the default build beside 0.7.0, which were 0.7 to 2.6 points lower than this one.
+
+| | `search` | `uniform` | Bare UDP with hedging, three runs |
+|---|---|---|---|
+| Gathers on time, %; shed | 95.2; 0 | 97.4; 0 | 94.8 to 97.3 |
+| Stored coflows from 100 ms on time, %; shed | 33; 42 | | 96 to 99.7 with one replica |
+| **Typical gather** | **28** | **22** | **21 to 27** |
+| **The limit** | **8.4** | **8.4** | **8.4** |
+| Half, 90% and all requests have left; typical gather | 0.5, 0.5, 0.5 | 0.5, 0.5, 0.5 | |
+| Handlers have answered | 6, 10, 23 | 5, 8, 18 | |
+| Replies have arrived | 11, 17, 28 | 9, 14, 22 | |
+| Replies have arrived; slowest 1% | 101, 128, 163 | 52, 67, 87 | All: 93 to 159 |
+| **Of the median machine's 4 vCPUs:** computing in the daemons; in the jobs | 0.71; 0.29 | 0.50; 0.24 | 0.16 |
+| Sending and receiving in the tunnel | 1.00 | 0.87 | 0.82 |
+| Waiting for the disk; for the hypervisor; idle | 0.05; 0.17; 1.77 | 0; 0.14; 2.24 | 0; 0.10; 2.90 |
+| Threads that wait for a vCPU: daemons and jobs; the tunnel | 1.7; 2.4 | 0.7; 2.2 | 0.1; 1.8 |
+| Packets that it sends a second | 8,500 | 7,200 | |
+| Slow machines; the last replies from those; the late gathers that they lead, % | 6; 4; 28 | 6; 5; 31 | |
+| Late gathers that the 16 busiest leads have, % | 9 | 0 | |
+
+This run shed twice as many stored coflows as the one before the changes, which accounts for a part of its gain. In 59% of its gathers the last shard had a hedge, which left after 19 ms and was answered after 26.
+
+### What stands in the way now
+
+| Missed target | Cause | Measurement |
+|---|---|---|
+| Half of bare UDP's misses: we have 1.1 to 2.7 times as many | Bare UDP has neither stored coflows nor skew. Each stored coflow's burst blocks its machine's tunnel, and the witness protocol fixes [most of a fan-out's packets](stored-flow-cost.md#what-stands-in-the-way) | `uniform` misses 2.6%, against 2.7% to 5.2% over bare UDP. `search` misses 4.8% to 7.4% |
+| A typical gather within twice the limit: it takes 3.3 to 3.9 times | The tunnel is one queue. A reply waits behind its own gather's others, and the last behind another host's burst. Bare UDP takes 2.5 to 3.3 times | The median reply spends 7 ms in the network, and 1 ms in the hosts. Even the 90th percentile is at twice the limit, and [no rule for hedges](last-shards-on-machines.md) shortens the rest when all leads use it |
+| Stored coflows cost the gathers under 2 points | They no longer get gathers shed, but still delay them | 0 to 1.0 points are shed. `search` is 2.2 to 4.8 points below the one run of `uniform`, which includes the skew |
+| Half of bare UDP's share of the stored coflows, in two of three runs | A stored coflow has no replicas, and passes its slowest machine [several times in sequence](stored-flow-cost.md#the-chain). Two thirds of them involve any given machine | The least idle machine had 0.2 to 0.5 idle vCPUs in each run. With 0.4 the share was 58%, and with 0.5 and 0.2 it was 21% and 24%, so that alone does not explain the difference, which is undiagnosed |
+| The three rows against bare UDP on one machine | See [the latency](gather-latency.md) and [the CPU time](profile-guided-build.md) | |
