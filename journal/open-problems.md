@@ -65,7 +65,6 @@ These come from reading the code, and have no test yet.
 - While a `Release` of over 1,024 flow ids is between two slices, a `Read` may report a flow whose release is not yet written. After a failed `Release` on a full disk and a long removal, `Read` may give `data_loss`.
 - Beside daemons of 0.7.0, a restart still made served shards `not_found`. So does a service without shard ids that renews over 1 s late.
 - In a build in which two hosts count as wide, seed 6000055 of `operations` kept a mirror for over 60 s. Seed 6400057 of `many-disks` has a notice that is late by under 1 µs, also in 0.7.0.
-- With replies of several MB, a lead's peak memory was up to twice that of 0.7.0, within its quota.
 
 ## The independent check
 
