@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/scenario.h"
+#include "core/services.h"
 
 namespace coflow {
 namespace {
