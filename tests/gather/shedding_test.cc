@@ -7,6 +7,7 @@
 
 #include "core/port/overload_controller.h"
 #include "sim/cluster.h"
+#include "wire/frame_codec.h"
 #include "wire/frames.h"
 
 namespace coflow {
