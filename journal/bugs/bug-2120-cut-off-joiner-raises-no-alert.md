@@ -1,0 +1,16 @@
+# K2120: A joiner that is cut off raises no alert, and passes `coflow doctor`
+
+Status: open
+Severity: other
+
+**Found by** the independent, model-run test of the alert rules, in a running Prometheus. Release 0.7.0 has it too.
+
+**Symptom** A firewall drops a joiner's datagrams, so its shards lose a replica. `CoflowPeersUnreachable` is pending for 20 s, and never fires. On the joiner, `/health` gives 200, and `coflow doctor` exits with 0
+and shows `ok peers: no other host to probe`. A listed host in that state raises the alert and fails `doctor`.
+
+**Cause** `Peers::CountUnreachablePeers` counts only listed and published hosts, and a silent host leaves the directory 5 s after its suspicion. The joiner so forgets every other host, although it keeps sending them digests.
+`doctor` probes the same hosts. Neither uses `HostTable::IsCutOff`, by which the joiner's gathers say that it is cut off.
+
+**What remains** A joiner could count and probe its lost seeds and listed hosts. No fix has been tried.
+
+**Tests** `operations/cut_off_joiner_raises_no_alert`, which is expected to fail.
