@@ -1,6 +1,6 @@
 # K1748: A replaced disk leaves the data directory readable by every user
 
-Status: open
+Status: fixed
 Severity: security
 
 **Found by** the independent, model-run test of the operator's tools.
@@ -9,6 +9,7 @@ Severity: security
 
 **Cause** The daemon does not check the mode of an existing directory.
 
-**What remains** Set it to 0700 at the start. No fix has been tried.
+**Fix** The daemon removes the permissions of the group and of others when it opens the directory. It leaves a sticky directory such as `/tmp`, and cannot change one that another user owns, such as a container's volume.
+Refusing those would stop daemons that run today, and their files have mode 0600.
 
-**Tests** `tests/reproductions/operations/replaced_disk_keeps_open_mode.py`, which is expected to fail.
+**Tests** `PosixTest.RestrictsAnExistingDirectoryUnlessItIsSticky`. Script: `operations/replaced_disk_keeps_open_mode`.

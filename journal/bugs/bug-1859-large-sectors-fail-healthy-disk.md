@@ -1,6 +1,6 @@
 # K1859: A healthy disk with 16 KiB sectors is reported as overwritten
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of field conditions.
@@ -9,6 +9,6 @@ Severity: other
 
 **Cause** Direct reads assume an alignment of 4,096 bytes.
 
-**What remains** Take the alignment from the file system. No fix has been tried.
+**Fix** Direct reads take their alignment from `STATX_DIOALIGN`.
 
-**Tests** `tests/reproductions/field/large_sectors_fail_healthy_disk.py`, which is expected to fail.
+**Tests** Script: `field/large_sectors_fail_healthy_disk`. It needs root, a loop device and Linux 6.15, so CI has no test.

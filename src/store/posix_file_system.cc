@@ -41,9 +41,9 @@ tl::unexpected<Error> MakeSystemError(const char* operation, const std::string& 
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, std::string name, std::string path,
-            std::shared_ptr<DirectoryMonitor> monitor, bool is_direct)
+            std::shared_ptr<DirectoryMonitor> monitor, size_t read_alignment)
       : descriptor_(descriptor),
-        is_direct_(is_direct),
+        read_alignment_(read_alignment),
         name_(std::move(name)),
         path_(std::move(path)),
         monitor_(std::move(monitor)) {}
@@ -62,14 +62,15 @@ class PosixFile final : public File {
   }
 
   Result<> Read(uint64_t offset, MutableBytes destination) const override {
-    if (!is_direct_) return ReadAtLeast(offset, destination.size(), destination);
+    if (read_alignment_ == 0) return ReadAtLeast(offset, destination.size(), destination);
     // The address, the offset and the size of a direct read must be aligned.
     struct alignas(kDirectIoAlignment) AlignedBlock {
       std::array<std::byte, kDirectIoAlignment> bytes;
     };
-    const size_t prefix_size = offset % kDirectIoAlignment;
+    const size_t prefix_size = offset % read_alignment_;
     const size_t size = prefix_size + destination.size();
-    std::vector<AlignedBlock> blocks((size + kDirectIoAlignment - 1) / kDirectIoAlignment);
+    const size_t padded_size = (size + read_alignment_ - 1) / read_alignment_ * read_alignment_;
+    std::vector<AlignedBlock> blocks(padded_size / kDirectIoAlignment);
     const MutableBytes buffer = std::as_writable_bytes(std::span(blocks));
     return ReadAtLeast(offset - prefix_size, size, buffer).map([&] {
       CopyBytes(buffer.subspan(prefix_size, destination.size()), destination.data());
@@ -170,7 +171,7 @@ class PosixFile final : public File {
   }
 
   int descriptor_;
-  bool is_direct_;
+  size_t read_alignment_;  // Of the offset and the size, with O_DIRECT. Otherwise 0.
   ForkGuard fork_guard_{descriptor_};
   std::string name_;
   std::string path_;
@@ -198,6 +199,23 @@ void DisableCopyOnWrite(int directory) {
   if (ioctl(directory, FS_IOC_GETFLAGS, &flags) != 0) return;
   flags |= FS_NOCOW_FL;
   ioctl(directory, FS_IOC_SETFLAGS, &flags);
+}
+
+// The kernels that do not report it, before 6.1, support no sector larger than a page.
+size_t GetDirectAlignment(int descriptor) {
+  struct statx status {};
+  statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  return std::max<size_t>(status.stx_dio_offset_align, kDirectIoAlignment);
+}
+
+// A mounted disk brings the mode of its own root. Only the owner can change that, and a sticky
+// directory such as /tmp is shared on purpose. The files have mode 0600 in any case.
+void RestrictToOwner(int directory) {
+  struct stat status {};
+  if (fstat(directory, &status) == 0 && (status.st_mode & S_ISVTX) == 0 &&
+      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    fchmod(directory, status.st_mode & S_IRWXU);
+  }
 }
 
 // Creates `path` and its missing ancestors, durably.
@@ -266,7 +284,8 @@ class PosixFileSystem final : public FileSystem {
     // A file system without a device, such as tmpfs, can refuse O_DIRECT.
     const bool is_direct =
         mode == OpenMode::kReadUncached && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
-    return std::make_shared<PosixFile>(descriptor, name, GetPath(name), monitor_, is_direct);
+    return std::make_shared<PosixFile>(descriptor, name, GetPath(name), monitor_,
+                                       is_direct ? GetDirectAlignment(descriptor) : 0);
   }
 
   Result<std::vector<FileInfo>> ListFiles() override {
@@ -394,6 +413,7 @@ Result<std::shared_ptr<FileSystem>> OpenPosixFileSystem(const std::string& direc
                      path.string());
   }
   SyncAncestors(std::filesystem::canonical(path, error));
+  RestrictToOwner(dirfd(handle->get()));
   DisableCopyOnWrite(dirfd(handle->get()));
   return std::make_shared<PosixFileSystem>(path, *handle);
 }

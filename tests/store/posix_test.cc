@@ -36,6 +36,15 @@ TEST_F(PosixTest, LocksTheDirectory) {
   EXPECT_TRUE(OpenPosixFileSystem(root));
 }
 
+TEST_F(PosixTest, RestrictsAnExistingDirectoryUnlessItIsSticky) {
+  for (const auto& [mode, expected_mode] :
+       {std::pair(0755, 0700), std::pair(0777, 0700), std::pair(01777, 01777)}) {
+    ASSERT_EQ(chmod(root.c_str(), mode), 0);
+    ASSERT_TRUE(OpenPosixFileSystem(root));
+    EXPECT_EQ(static_cast<int>(fs::status(root).permissions()), expected_mode);
+  }
+}
+
 TEST_F(PosixTest, RecognizesACopyThatPreservesTheModificationTime) {
   const std::shared_ptr<FileSystem> disk = OpenPosixFileSystem(root).value();
   const FileRef file = disk->Open("file", OpenMode::kCreate).value();
