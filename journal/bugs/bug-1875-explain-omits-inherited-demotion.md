@@ -1,6 +1,6 @@
 # K1875: `coflow explain` gives no reason for an inherited demotion
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the manual's use cases.
@@ -9,6 +9,6 @@ Severity: other
 
 **Cause** `DemoteWithParent` records no cause.
 
-**What remains** Record it in the outcome. No fix has been tried.
+**Fix** The outcome records that the demotion was inherited, and `explain` refers to the root.
 
-**Tests** `tests/reproductions/operations/explain_omits_inherited_demotion.py`, which is expected to fail.
+**Tests** `NestedGatherTest.OutcomeRecordsOnlyAnInheritedDemotion`, `ExplanationTest.NamesAnInheritedDemotion`. Script: `operations/explain_omits_inherited_demotion`.

@@ -1,6 +1,6 @@
 # K1877: `coflow explain` blames the lead for a shard that no host serves
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the manual's use cases.
@@ -9,6 +9,6 @@ Severity: other
 
 **Cause** The resolver gives such a shard the local host as its replica.
 
-**What remains** Record no host for it in the outcome. No fix has been tried.
+**Fix** The outcome has no host for such a shard, so `coflow peers` does not count the lead as a straggler either.
 
-**Tests** `tests/reproductions/operations/explain_blames_lead_for_unserved_shard.py`, which is expected to fail.
+**Tests** `CliGatherTest.ExplainBlamesNoHostForAnUnservedShard`. Script: `operations/explain_blames_lead_for_unserved_shard`.

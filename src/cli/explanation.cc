@@ -33,6 +33,8 @@ std::string FormatMilliseconds(double milliseconds) {
 
 bool IsGather(CoflowJson& coflow) { return coflow["service"].is_string(); }
 
+bool IsDemotionInherited(CoflowJson& coflow) { return coflow["is_demotion_inherited"] == true; }
+
 std::string DescribeJsonStatus(const CoflowJson& coflow) {
   if (coflow.value("outcome_unknown", false)) return "outcome unknown";
   return DescribeStatus(GetText(coflow["status"]), GetText(coflow["miss_reason"]),
@@ -254,10 +256,12 @@ std::string DescribeOtherReplica(CoflowJson& replica, bool has_shard_replied) {
 }
 
 std::string DescribeSlowShard(CoflowJson& flow) {
-  const std::string stage = DescribeStage(flow);
+  const bool has_host = !flow["sender"].is_null();
   std::string text =
-      fmt::format("Shard {} on {}: {}", GetText(flow["id"]), GetText(flow["sender"]), stage);
-  if (!flow["requested_after_ms"].is_null()) {
+      "Shard " + GetText(flow["id"]) +
+      (has_host ? fmt::format(" on {}: {}", GetText(flow["sender"]), DescribeStage(flow))
+                : ": no host was known to serve it");
+  if (has_host && !flow["requested_after_ms"].is_null()) {
     text += fmt::format(" ({}, from {})", DescribeCount(flow["request_count"], "request"),
                         FormatMilliseconds(flow["requested_after_ms"]));
   }
@@ -269,6 +273,11 @@ std::string DescribeSlowShard(CoflowJson& flow) {
                         GetText(error["message"]));
   }
   return text;
+}
+
+std::string DescribeHostAndStage(CoflowJson& flow) {
+  return (flow["sender"].is_null() ? "no host" : GetText(flow["sender"])) + ", " +
+         GetText(flow["stage"]);
 }
 
 std::vector<std::string> ListCauses(CoflowJson& coflow) {
@@ -306,7 +315,8 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
         "The node of {} ran {} behind its timers: its CPU was busy or throttled, or it was paused.",
         GetText(coflow["lead"]), FormatMilliseconds(coflow["lead_stalled_ms"])));
   }
-  if (reason == "deadline" && !coflow["demotion_cause"].is_null()) {
+  if (reason == "deadline" &&
+      (!coflow["demotion_cause"].is_null() || IsDemotionInherited(coflow))) {
     causes.emplace_back("It was demoted, and leftover capacity did not suffice.");
   }
   for (CoflowJson& flow : coflow["slow_flows"]) {
@@ -344,6 +354,8 @@ std::string ExplainCoflow(CoflowJson coflow, const std::vector<CoflowJson>& comp
   if (coflow["is_lead"]) text += DescribeTimeline(coflow) + DescribeReplies(coflow);
   if (!coflow["demotion_cause"].is_null())
     text += DescribeDemotion(coflow["demotion_cause"], competitors);
+  if (IsDemotionInherited(coflow))
+    text += "\nDemotion\n  Its parent call was demoted. Explain the root gather on its lead.\n";
   if (!coflow["late_flows"].empty()) text += DescribeLateFlows(coflow);
   if (!coflow["is_lead"]) {
     text += fmt::format("\nThe lead has the timeline and the late flows: run this command on {}.\n",
@@ -360,12 +372,11 @@ std::string SummarizeOutcomes(const std::vector<CoflowJson>& outcomes) {
       {"ID", "AGE", "SERVICE", "REASON", "DELIVERED", "FIRST LATE FLOW"}};
   for (CoflowJson outcome : outcomes) {
     CoflowJson& flows = outcome["slow_flows"];
-    rows.push_back(
-        {GetText(outcome["id"]), FormatMilliseconds(outcome["age_ms"]),
-         IsGather(outcome) ? fmt::format("{:?}", GetText(outcome["service"])) : "-",
-         GetText(outcome["miss_reason"]),
-         GetText(outcome["delivered_flow_count"]) + "/" + GetText(outcome["flow_count"]),
-         flows.empty() ? "-" : GetText(flows[0]["sender"]) + ", " + GetText(flows[0]["stage"])});
+    rows.push_back({GetText(outcome["id"]), FormatMilliseconds(outcome["age_ms"]),
+                    IsGather(outcome) ? fmt::format("{:?}", GetText(outcome["service"])) : "-",
+                    GetText(outcome["miss_reason"]),
+                    GetText(outcome["delivered_flow_count"]) + "/" + GetText(outcome["flow_count"]),
+                    flows.empty() ? "-" : DescribeHostAndStage(flows[0])});
   }
   return FormatTable(rows);
 }

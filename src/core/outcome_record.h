@@ -64,6 +64,7 @@ struct OutcomeRecord {
   std::span<const SlowFlow> slow_flows;
 
   // The rest is only for a gather.
+  bool is_demotion_inherited = false;  // From its parent call.
   uint64_t client_id = 0;
   Duration callback_delay{};  // See GatherRequest. It was measured before this gather started.
   uint32_t loss_count = 0;    // The retries that have proven the loss of a datagram.

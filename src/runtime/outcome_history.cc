@@ -168,6 +168,7 @@ nlohmann::json OutcomeHistory::ConvertEntry(Time now, const Entry& entry) {
           {"demoted_after_ms", ConvertToMilliseconds(record.demoted_after)},
           {"finished_after_ms", ConvertToMilliseconds(record.finished_after)},
           {"demotion_cause", ConvertDemotionCause(entry.demotion_cause)},
+          {"is_demotion_inherited", record.is_demotion_inherited},
           {"flow_count", record.flow_count},
           {"delivered_flow_count", record.delivered_flow_count},
           {"delivered_bytes", record.delivered_bytes},

@@ -100,7 +100,7 @@ void StragglerCounter::AddGather(Duration age, const OutcomeRecord& record,
 }
 
 void StragglerCounter::AddStraggler(HostId host, std::optional<LateReason> reason, Duration delay) {
-  if (!reason) return;
+  if (!reason || host == kUnknownHost) return;
   Count& count = counts_[{host, *reason}];
   if (std::exchange(count.last_gather_number, summary_.gather_count) == summary_.gather_count)
     return;

@@ -1,6 +1,8 @@
 #include <csignal>
 
+#include "cli/explanation.h"
 #include "cli/fixture.h"
+#include "runtime/outcome_history.h"
 
 namespace coflow {
 namespace {
@@ -115,6 +117,28 @@ TEST_F(CliGatherTest, ExplainNamesADeadReplica) {
               ExitsWith(ExitCode::kMissed));
   EXPECT_THAT(RunOn(0, {"explain", "42"}).output,
               HasSubstr("Replica host1 was asked too, and did not answer"));
+}
+
+TEST_F(CliGatherTest, ExplainBlamesNoHostForAnUnservedShard) {
+  StartService(1, {"--shard-ids", "0"});
+  EXPECT_THAT(RunOn(0, {"gather", "test", "--shard-ids", "0,2", "-t", "60s", "--id", "42"}),
+              ExitsWith(ExitCode::kMissed));
+  EXPECT_THAT(RunOn(0, {"explain", "42"}).output, HasSubstr("Shard 2: no host was known to"));
+  EXPECT_THAT(RunOn(0, {"explain"}).output, HasSubstr("no host, failed"));
+}
+
+TEST(ExplanationTest, NamesAnInheritedDemotion) {
+  OutcomeHistory history;
+  history.AddOutcome(Time(), {.service = "leaf",
+                              .timeout = std::chrono::seconds(1),
+                              .status = Status::kMissed,
+                              .miss_reason = MissReason::kDeadline,
+                              .demoted_after = std::chrono::milliseconds(2),
+                              .is_demotion_inherited = true});
+  nlohmann::json outcome = history.ListOutcomes(Time(), 0, nlohmann::json::object())["outcomes"][0];
+  outcome["is_lead"] = true;
+  EXPECT_THAT(ExplainCoflow(outcome, {}),
+              AllOf(HasSubstr("Demotion\n  Its parent call"), HasSubstr("leftover capacity")));
 }
 
 TEST_F(CliGatherTest, RejectsBadArguments) {

@@ -348,7 +348,11 @@ class NestedGatherTest : public WorkerTest {
   static constexpr CoflowId kNestedHandlerMs = 20;
 
   void SetUp() override {
-    StartHosts(5);
+    Start({.host_count = 5,
+           .fabric = {.link_mbps = 10'000},
+           .on_outcome = [hosts = inheriting_hosts](HostId host, const OutcomeRecord& record) {
+             if (record.is_demotion_inherited) hosts->push_back(host);
+           }});
     for (const HostId host : {1, 2}) {
       cluster->GetHost(host).Submit(ServeRequest{kAggregator, {.concurrency = 100}},
                                     [this, host](const NodeReply& reply) {
@@ -387,12 +391,19 @@ class NestedGatherTest : public WorkerTest {
 
   std::map<HostId, Duration> start_delays;
   std::map<HostId, Observation*> nested;
+  std::shared_ptr<std::vector<HostId>> inheriting_hosts = std::make_shared<std::vector<HostId>>();
 };
 
 TEST_F(NestedGatherTest, DemotionReachesTheRootAndTheSiblings) {
   EXPECT_THAT(ListStatuses(LaunchRoot()), ElementsAre(Status::kDemoted));
   EXPECT_THAT(ListStatuses(*nested.at(1)), ElementsAre(Status::kDemoted));
   EXPECT_THAT(ListStatuses(*nested.at(2)), ElementsAre(Status::kDemoted));
+}
+
+TEST_F(NestedGatherTest, OutcomeRecordsOnlyAnInheritedDemotion) {
+  LaunchRoot();
+  cluster->RunFor(200ms);
+  EXPECT_THAT(*inheriting_hosts, ElementsAre(2));
 }
 
 TEST_F(NestedGatherTest, LostDemotionIsRetransmitted) {

@@ -505,8 +505,10 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   if (switcher_.TryFailOver(*shard, peer, frame)) return UpdateDemand();
   StartTiming(*shard, peer, GetStartTime(), frame.times, /*reports_delays=*/true);
   if (frame.run == FailedRun::kNone) {
-    if (auto served = resources_.model.resolver.CheckServed(request_, shard->index); !served)
+    if (auto served = resources_.model.resolver.CheckServed(request_, shard->index); !served) {
       *shard->last_error = std::move(served.error());
+      shard->is_unserved = peer == services_.options.host;
+    }
     if (request_.version && RunsEarlierRelease(peer))
       shard->last_error->message = fmt::format("host {} runs 0.6.0, which has no versions", peer);
   }
@@ -665,6 +667,7 @@ void Gather::Demote(std::optional<DemotionCause> cause) {
 
 void Gather::DemoteWithParent() {
   is_parent_demoted_ = true;
+  is_demotion_inherited_ |= GetStatus() == Status::kPending;
   Demote(std::nullopt);
 }
 
@@ -856,6 +859,7 @@ void Gather::RecordOutcome() {
        .retry_count = monitor_.GetRetryCount(),
        .hedge_count = switcher_.GetHedgeCount(),
        .slow_flows = slow_flows,
+       .is_demotion_inherited = is_demotion_inherited_,
        .client_id = handle_.client,
        .callback_delay = request_.callback_delay,
        .loss_count = monitor_.GetLossCount(),

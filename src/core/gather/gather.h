@@ -184,6 +184,7 @@ class Gather final : private InboundGroup {
   Time grant_expiry_;       // Of the first requests, or of their last renewal.
   std::optional<Duration> decided_after_;
   std::optional<DemotionCause> demotion_cause_;
+  bool is_demotion_inherited_ = false;
   bool is_parent_demoted_ = false;  // Its delays then say nothing about the load.
   bool is_poll_due_ = false;
   bool will_restart_ = false;

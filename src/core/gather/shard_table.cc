@@ -53,7 +53,7 @@ void ShardTable::RecordProgress(Shard& shard, HostId host, const CallProgressFra
 
 SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
   SlowFlow flow{.id = shard.index,
-                .sender = shard.host,
+                .sender = shard.is_unserved ? kUnknownHost : shard.host,
                 .stage = GetShardStage(shard),
                 .is_host_unreachable = shard.is_silent && !WasMostlyTransferring(shard),
                 .request_count = shard.request_count};
@@ -71,7 +71,7 @@ SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
   flow.first_host = shard.first_host;
   if (shard.last_error) flow.error = *shard.last_error;
   for (const HostId host : ListReplicas(shard, shard.chosen_replicas)) {
-    if (host == flow.sender) continue;
+    if (host == (shard.is_unserved ? shard.host : flow.sender)) continue;
     const ReplicaSet replica = GetReplicaSet(shard, host);
     flow.other_replicas.push_back(
         {host, (replica & shard.rejecting_replicas) != 0 ? ReplicaOutcome::kOverloaded

@@ -86,6 +86,7 @@ struct Shard {
   bool expects_ack = false;        // `host` and its relay know RequestBody::ack_delay_us.
   bool is_silent = false;          // `host` has owed a response for the silence timeout.
   bool is_transfer_slow = false;   // Another replica's reply may replace the arriving one.
+  bool is_unserved = false;        // It has no replica, and the lead has refused it instead.
   bool is_dropped = false;         // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
   uint8_t offset_shift = 0;      // Added to the replica offset of its gather.
