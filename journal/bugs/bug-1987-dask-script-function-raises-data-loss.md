@@ -1,6 +1,6 @@
 # K1987: A column of a script's function raises `DataLossError` after a worker's loss
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes for the connectors.
@@ -10,4 +10,6 @@ was killed, the computation raised `DataLossError`. It finishes if the function 
 
 **Cause.** `_ValueHasher._serialize_value` hashes the whole `dumps` of a function. That pickle includes the function's globals, with each set in its process's order.
 
-**Tests.** Script: `connectors/dask_script_function_raises_data_loss`.
+**Fix.** A function's code, defaults, closure and globals are hashed like any other value. Functions that call each other in a cycle still use their pickle.
+
+**Tests.** `test_digest_depends_only_on_the_values`. Script: `connectors/dask_script_function_raises_data_loss`.

@@ -1406,6 +1406,12 @@ def compute_digest(directory, values):
     return Spool(directory, 1).add_split(0, *split_frame(frame, "output", [0], [range(1)]))[2]
 
 
+def create_script_function(words, constant=1):
+    namespace = {"__name__": "__main__", "WORDS": words, "os": os}
+    exec(f"def check(x): return [os.sep, {constant}, lambda: x in WORDS, check]", namespace)
+    return namespace["check"]
+
+
 def create_long_doubles(value, padding):
     values = numpy.full(2, value, numpy.longdouble)
     if numpy.finfo(numpy.longdouble).nmant == 63:
@@ -1423,6 +1429,8 @@ def create_masked_array(first, second):
         ([{0, 8}, [{0, 8}]], [{8, 0}, [{8, 0}]], [{0, 9}, [{0, 8}]]),
         ([{"a": 1, "b": 2}], [{"b": 2, "a": 1}], [{"a": 2, "b": 1}]),
         ([[1]] * 2, [[1], [1]], [[1], [2]]),
+        [[create_script_function(words)] for words in ({0, 8}, {8, 0}, {0, 9})],
+        [[create_script_function({0}, constant)] for constant in (1, 1, 2)],
         (
             create_long_doubles(1, 0),
             create_long_doubles(1, 7),

@@ -7,6 +7,7 @@ bytes that hold no value.
 import hashlib
 import io
 import pickle
+import sys
 import types
 from collections.abc import Collection
 from typing import Any
@@ -41,6 +42,29 @@ def _convert_long_doubles(values: Any) -> list[Any]:
             high_parts = mantissas.astype("float64")
             parts += [exponents, high_parts, (mantissas - high_parts).astype("float64")]
     return parts
+
+
+def _list_global_names(code: types.CodeType) -> set[str]:
+    nested = (constant for constant in code.co_consts if isinstance(constant, types.CodeType))
+    return set(code.co_names).union(*map(_list_global_names, nested))
+
+
+def _list_function_parts(function: types.FunctionType) -> list[Any]:
+    """Returns the name of an importable function, and otherwise also what its results depend on."""
+    name = [function.__module__, function.__qualname__]
+    module = sys.modules.get(function.__module__) if function.__module__ != "__main__" else None
+    if getattr(module, function.__qualname__, None) is function:
+        return name
+    global_names = _list_global_names(function.__code__) & function.__globals__.keys()
+    values = {key: function.__globals__[key] for key in global_names}
+    return name + [
+        function.__code__,
+        function.__defaults__,
+        function.__kwdefaults__,
+        function.__dict__,
+        [cell.cell_contents for cell in function.__closure__ or ()],
+        {key: value for key, value in values.items() if value is not function},
+    ]
 
 
 class _ShallowPickler(pickle.Pickler):
@@ -89,7 +113,12 @@ class _ValueHasher:
         if isinstance(value, type):
             return f"class {value.__module__} {value.__qualname__}".encode()
         if isinstance(value, types.FunctionType):
-            return bytes(dumps(value))
+            return b"function" + self._serialize_value(_list_function_parts(value))
+        if isinstance(value, types.CodeType):
+            parts = [value.co_code, value.co_consts, value.co_names, value.co_varnames]
+            return b"code" + self._serialize_value(parts)
+        if isinstance(value, types.ModuleType):
+            return f"module {value.__name__}".encode()
         if isinstance(value, (set, frozenset)):
             return b"set" + self._serialize_value(self._sort_keys(value))
         if type(value) is dict:
@@ -112,5 +141,6 @@ def add_array(digest: Any, array: Array) -> None:
     else:
         try:
             digest.update(_ValueHasher().hash_value(array))
-        except (RecursionError, ValueError):  # Only references can represent a cycle.
+        except (RecursionError, ValueError, TypeError, pickle.PicklingError):
+            # Only references can represent a cycle, and only cloudpickle some objects.
             digest.update(dumps(array, protocol=5))
