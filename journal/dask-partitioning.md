@@ -35,7 +35,8 @@ At first a blockwise node restored the divisions, and kept all of them when Dask
 
 **`apply`** (K2062) can return any rows in any order. Returning them always would cost every query a shuffle, and undo a function that sorts its group. Shuffling both operands by label multiplies the rows
 of repeated labels. So the rows return only when a combination is lowered, and find their origins by position if the function keeps its group's index, and otherwise by label. A result that has been persisted,
-optimized or passed through a step that is not blockwise (such as `cumsum`) before the combination stays in the partitions of its groups, as in Dask.
+optimized or passed through a step that is not blockwise (such as `cumsum`) before the combination stays in the partitions of its groups (K2023). Such a frame carries the keys of its applies (`_group_layout.py`), and operands
+whose keys differ are shuffled by label. Shuffling all arithmetic instead would change the queries whose partitions already match.
 
 Divisions remain trusted, because Dask has no plan without them. Of the method's nodes only a merge has known ones, and only if pandas keeps the index (K1911).
 

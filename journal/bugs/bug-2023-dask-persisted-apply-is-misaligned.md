@@ -1,6 +1,6 @@
 # K2023: A Dask group-by's persisted apply is misaligned with its input
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** a comparison with pandas during the fix of K2062.
@@ -9,7 +9,8 @@ Severity: wrong answer
 
 **Cause.** That of K2062. Its fix moves the rows when the combination is lowered, and a persisted frame no longer shows that it comes from an `apply`.
 
-**Options.** Neither is built; see [the design](../dask-partitioning.md). Returning the rows of every `apply` undoes a function that sorts its group. Aligning all arithmetic by a shuffle on the labels
-changes queries whose partitions already match.
+**Fix.** A frame records which applies have placed its rows, also through `persist` and `optimize`. Operands whose records differ are shuffled by label; see [the design](../dask-partitioning.md).
 
-**Tests.** `test_persisted_apply_is_aligned_with_its_input` in `tests/python/test_dask_chains.py`, which is expected to fail.
+**Cost.** Those two shuffles. If the labels of the `apply` repeat, the combination raises `ValueError`, since their original order is gone.
+
+**Tests.** `test_apply_is_aligned_with_its_input_after_another_step`, `test_persisted_apply_with_repeated_labels_combines_only_with_its_own_rows`.

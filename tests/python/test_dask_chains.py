@@ -541,11 +541,48 @@ def test_repartition_after_split_out_above_the_partition_count() -> None:
     assert len(maxima.compute()) == create_events().key.nunique()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K2023")
+@pytest.mark.parametrize("step", ["persist", "dask.persist", "optimize", "repartition"])
 @pytest.mark.usefixtures("dask_client")
-def test_persisted_apply_is_aligned_with_its_input() -> None:
+def test_apply_is_aligned_with_its_input_after_another_step(step: str) -> None:
+    """K2023."""
+    run_step = {
+        "persist": lambda rows: rows.persist(),
+        "dask.persist": lambda rows: dask.persist(rows)[0],
+        "optimize": lambda rows: rows.optimize(),
+        "repartition": lambda rows: rows.repartition(npartitions=2),
+    }[step]
+
+    def list_results(frame: Any, run_step: Any, **options: Any) -> list[Any]:
+        def apply(key: str) -> Any:
+            groups = frame.groupby(key, group_keys=False).value
+            return run_step(groups.apply(sum_in_value_order, **options))
+
+        sums = apply("key")
+        return [
+            frame.value - sums,
+            sums * 2 - frame.value + sums,
+            run_step(frame.value - sums) - frame.value,
+            sums - apply("group"),
+            numpy.maximum(frame.value, sums),
+            frame.assign(sums=sums).sums - sums,
+        ]
+
+    events = create_events()
     with coflow.dask.configure_shuffles():
-        frame = dask.dataframe.from_pandas(create_events(), 4).clear_divisions()
+        frame = dask.dataframe.from_pandas(events, 4).clear_divisions()
+        results = [rows.compute() for rows in list_results(frame, run_step, meta=("value", "i8"))]
+    for actual, expected in zip(results, list_results(events, lambda rows: rows), strict=True):
+        pandas.testing.assert_series_equal(
+            actual.sort_index(), expected.sort_index(), check_names=False
+        )
+
+
+@pytest.mark.usefixtures("dask_client")
+def test_persisted_apply_with_repeated_labels_combines_only_with_its_own_rows() -> None:
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(create_events(), 4).reset_index(drop=True)
         groups = frame.groupby("key", group_keys=False).value
         sums = groups.apply(pandas.Series.cumsum, meta=("value", "int64")).persist()
-        assert len((frame.value - sums).compute()) == ROW_COUNT
+        assert (sums - (sums * 1).persist()).compute().tolist() == [0] * ROW_COUNT
+        with pytest.raises(ValueError, match="duplicate index labels"):
+            (frame.value - sums).compute()

@@ -15,6 +15,7 @@ from dask.dataframe.dask_expr._merge import BlockwiseMerge, BroadcastJoin, HashJ
 from dask.dataframe.dask_expr._reductions import ApplyConcatApply
 from dask.dataframe.dask_expr._shuffle import ShuffleBase
 
+from coflow.dask._group_layout import register_group_layout
 from coflow.dask._transform import register_transform
 
 _Claim = tuple[Any, ...]
@@ -152,3 +153,4 @@ def register_partitioning_checks(is_selected: Callable[[str | None], bool]) -> N
         lambda node: needs_builtin_shuffle(node) or not _are_reduced_keys_partitioned(node),
     )
     register_transform(uses_coflow)
+    register_group_layout(uses_coflow)

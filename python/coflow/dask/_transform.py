@@ -16,9 +16,7 @@ from dask.dataframe.dask_expr._expr import (
     Blockwise,
     Expr,
     MaybeAlignPartitions,
-    OpAlignPartitions,
     Partitions,
-    UFuncAlign,
 )
 from dask.dataframe.dask_expr._groupby import GroupByApply, GroupByShift, GroupByTransform
 from dask.dataframe.dask_expr._shuffle import Shuffle
@@ -189,7 +187,7 @@ def _keeps_rows(group_by: Any) -> bool:
     return is_shift or isinstance(group_by, GroupByTransform)
 
 
-def _may_return_input_rows(node: Any) -> bool:
+def may_return_input_rows(node: Any) -> bool:
     return (
         type(node) is GroupByApply
         and not node.group_keys
@@ -213,10 +211,10 @@ def _list_sources(combination: Any) -> list[Any]:
     ]
 
 
-def _align_applies(combination: Any) -> Any:
+def align_applies(combination: Any) -> Any:
     sources = _list_sources(combination)
-    applies = list(filter(_may_return_input_rows, sources))
-    others = [node for node in sources if not _may_return_input_rows(node)]
+    applies = list(filter(may_return_input_rows, sources))
+    others = [node for node in sources if not may_return_input_rows(node)]
     # Applies of the same groups have the same partitions, as has a source that derives from one.
     if not others and len({tokenize(node.frame._name, node.by) for node in applies}) == 1:
         return combination
@@ -268,14 +266,6 @@ def register_transform(uses_coflow: Callable[[Any], bool]) -> None:
             rows = Shuffle(rows, _OUTPUT_COLUMN, frame.npartitions, method=group_by.shuffle_method)
         return RestoreDivisions(RestoreOrder(rows[rows.columns[:-1]], meta), group_by.divisions)
 
-    def replace_lowering(node_class: Any) -> None:
-        lower_combination = node_class._lower
-        node_class._lower = lambda node: lower_combination(
-            _align_applies(node) if uses_coflow(node) else node
-        )
-
-    for node_class in (MaybeAlignPartitions, OpAlignPartitions, UFuncAlign):
-        replace_lowering(node_class)
     GroupByApply._lower = lower_group_by
     GroupByApply._divisions = lambda group_by: (
         group_by.frame.divisions if is_aligned(group_by) else compute_builtin_divisions(group_by)
