@@ -52,6 +52,7 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
   if (is_channel_event && (connection->epoll_events & EPOLLIN) == 0) return DeferEvent(token);
   if ((epoll_events & EPOLLOUT) != 0) {
     connection->output.is_blocked = false;
+    connection->read_time = Clock::now();
     MarkDirty(*connection);
   }
   if (!connection->deferred_admin_requests.empty()) {
@@ -336,11 +337,13 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
     return StartStream(*connection, handle.request_id, std::move(*data));
   }
   const ipc::FrameWriter& writer = connection->output.writer;
-  if (writer.GetQueuedBytes() > options_.max_gather_reply_bytes && HasLargeGatherReply(reply)) {
+  const uint64_t unread_bytes =
+      connection->usage->unread_bytes - connection->unread_bytes + writer.GetQueuedBytes();
+  if (unread_bytes > options_.max_gather_reply_bytes && HasLargeGatherReply(reply)) {
     reply = MakeError(ErrorCode::kResourceExhausted,
-                      "this client has {} bytes of unread replies, and the limit is {}; request "
+                      "uid {} has {} bytes of unread replies, and the limit is {}; request "
                       "fewer large replies at a time",
-                      writer.GetQueuedBytes(), options_.max_gather_reply_bytes)
+                      connection->uid, unread_bytes, options_.max_gather_reply_bytes)
                 .value();
   }
   const bool is_last_reply = IsLastReply(kind, reply);
@@ -430,10 +433,55 @@ void ClientServer::StartOutputJob(Connection& connection) {
   options_.executor->Submit(IoLane::kRead, {.work = encode, .completion = finish});
 }
 
+void ClientServer::SetUnreadBytes(Connection& connection, uint64_t size) {
+  const uint64_t old_size = std::exchange(connection.unread_bytes, size);
+  if (old_size == 0 && size > 0) connection.read_time = Clock::now();
+  connection.usage->unread_bytes += size - old_size;
+  unread_bytes_ += size - old_size;
+}
+
+bool ClientServer::HasExcessUnreadBytes(const UserUsage& usage) const {
+  return usage.unread_bytes > options_.max_user_unread_bytes ||
+         (unread_bytes_ > options_.max_total_unread_bytes &&
+          usage.unread_bytes > options_.max_total_unread_bytes / usage_by_uid_.size());
+}
+
+// A frame that is written in part cannot be withdrawn, so only a disconnection frees its memory.
+Time ClientServer::LimitUnreadBytes() {
+  if (!has_slow_users_ && unread_bytes_ <= options_.max_user_unread_bytes) return kNever;
+  std::vector<Connection*> candidates;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->unread_bytes > 0 && HasExcessUnreadBytes(*connection->usage))
+      candidates.push_back(connection.get());
+  }
+  std::ranges::sort(candidates, {}, &Connection::read_time);
+  Time timeout = kNever;
+  for (const Time now = Clock::now(); Connection * connection : candidates) {
+    if (!HasExcessUnreadBytes(*connection->usage)) continue;
+    if (const Time time = connection->read_time + options_.stall_timeout; time > now) {
+      timeout = time;
+      break;
+    }
+    LogClientWarning(fmt::format(
+        "closed a connection of uid {} that has read nothing for {} ms, because that user has {} "
+        "bytes of unread replies; memory_quota_bytes and user_quota_share limit those",
+        connection->uid, (now - connection->read_time) / std::chrono::milliseconds(1),
+        connection->usage->unread_bytes));
+    CloseConnection(connection->id);
+  }
+  has_slow_users_ = false;
+  for (auto& [uid, usage] : usage_by_uid_) {
+    usage.is_slow = HasExcessUnreadBytes(usage);
+    has_slow_users_ |= usage.is_slow;
+  }
+  for (const auto& [id, connection] : connections_) UpdateSlowState(*connection);
+  return timeout;
+}
+
 void ClientServer::UpdateSlowState(Connection& connection) {
   const uint64_t queued_bytes = connection.output.writer.GetQueuedBytes();
-  const bool is_slow = connection.is_slow ? queued_bytes > options_.slow_client_bytes / 2
-                                          : queued_bytes > options_.slow_client_bytes;
+  const bool is_slow = connection.usage->is_slow ||
+                       queued_bytes > options_.slow_client_bytes / (connection.is_slow ? 2 : 1);
   if (std::exchange(connection.is_slow, is_slow) != is_slow)
     handler_.SetClientSlow(connection.id, is_slow);
 }
@@ -456,6 +504,7 @@ void ClientServer::WriteOutput(Connection& connection) {
   }
 
   const uint64_t queued_bytes = output.writer.GetQueuedBytes();
+  SetUnreadBytes(connection, queued_bytes);
   UpdateSlowState(connection);
   uint32_t events = 0;
   if (!connection.is_waiting && queued_bytes <= options_.pause_bytes &&
@@ -497,13 +546,14 @@ Time ClientServer::Flush() {
     if (!connection->has_failed) WriteOutput(*connection);
     if (connection->has_failed) CloseConnection(connection->id);
   }
+  const Time stall_time = LimitUnreadBytes();
   if (accept_resume_time_ != kNever && accept_resume_time_ <= Clock::now()) {
     const bool is_watched =
         ControlEpoll(EPOLL_CTL_ADD, listener_->GetDescriptor(), kFirstToken, EPOLLIN);
     accept_resume_time_ = is_watched ? kNever : Clock::now() + kAcceptRetryDelay;
   }
   if (held_clients_.empty()) hold_end_time_ = kNever;
-  return std::min({accept_resume_time_, write_retry_time_, hold_end_time_});
+  return std::min({accept_resume_time_, write_retry_time_, hold_end_time_, stall_time});
 }
 
 void ClientServer::AnnounceRestart() {
@@ -541,6 +591,7 @@ void ClientServer::CloseConnection(ClientId client) {
   const auto node = connections_.extract(client);
   Connection& connection = *node.mapped();
   ReleasePartialFrame(connection);
+  SetUnreadBytes(connection, 0);
   std::erase(connection.usage->waiting_clients, client);
   std::erase(held_clients_, client);
   // The socket stays open until a background thread closes it.

@@ -45,7 +45,14 @@ struct ClientServerOptions {
   // Replies to earlier requests can still add to them. Past this many, not counting large replies
   // of gathers, the connection is closed.
   uint64_t disconnect_bytes = 256 << 20;
-  // Past this many, a gather with a further large reply fails. That reply needed no grant.
+  // Past this many for one user, all of its clients are slow, and those that have read nothing for
+  // `stall_timeout` are closed, oldest first. The same holds past the total, for each user with
+  // more than an equal part of it.
+  uint64_t max_user_unread_bytes = 192 << 20;
+  uint64_t max_total_unread_bytes = 256 << 20;
+  Duration stall_timeout = std::chrono::milliseconds(500);
+  // Past this many for one user, a gather with a further large reply fails. That reply needed no
+  // grant.
   uint64_t max_gather_reply_bytes = uint64_t{1} << 30;
   // Results of gathers wake a client at most this often, unless an update, another reply or 64 KiB
   // of them come first. That applies only in the first half of a gather's timeout.
@@ -102,6 +109,8 @@ class ClientServer {
     size_t request_count = 0;
     uint64_t partial_frame_bytes = 0;
     std::vector<ClientId> waiting_clients;  // Their partial frames exceed the limit.
+    uint64_t unread_bytes = 0;
+    bool is_slow = false;  // See ClientServerOptions::max_user_unread_bytes.
   };
   // A connection's Reads while the executor encodes a batch of them. It can wait for the disk, so
   // the event loop keeps the socket and goes on writing other replies.
@@ -122,6 +131,8 @@ class ClientServer {
     std::shared_ptr<const void> lifetime = std::make_shared<char>();
     size_t stream_flow_count = 0;
     uint64_t partial_frame_bytes = 0;  // Its part of the user's.
+    uint64_t unread_bytes = 0;         // The same.
+    Time read_time;                    // Since when it has read none of those.
     bool is_waiting = false;           // It is among the user's waiting_clients.
     // An administrative request can take milliseconds, so an iteration handles only one. The others
     // of its read wait here, and the socket is not read meanwhile.
@@ -155,6 +166,10 @@ class ClientServer {
   static RequestState MakeRequestState(const ClientRequest& request);
   static bool IsLastReply(RequestKind kind, const NodeReply& reply);
   void StartStream(Connection& connection, uint64_t request_id, FlowData data);
+  void SetUnreadBytes(Connection& connection, uint64_t size);
+  [[nodiscard]] bool HasExcessUnreadBytes(const UserUsage& usage) const;
+  // Returns when to call it again at the latest.
+  Time LimitUnreadBytes();
   void UpdateSlowState(Connection& connection);
   void WriteOutput(Connection& connection);
   void StartOutputJob(Connection& connection);
@@ -174,6 +189,8 @@ class ClientServer {
   absl::flat_hash_map<ClientId, std::unique_ptr<Connection>> connections_;
   std::unordered_map<uint32_t, UserUsage> usage_by_uid_;
   size_t channel_count_ = 0;
+  uint64_t unread_bytes_ = 0;
+  bool has_slow_users_ = false;
   std::vector<ClientId> dirty_clients_;
   std::vector<ClientId> held_clients_;  // Written at `hold_end_time_`.
   Time hold_end_time_ = kNever;

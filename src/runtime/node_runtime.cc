@@ -7,6 +7,7 @@
 
 #include "client/session.h"
 #include "config/key_file.h"
+#include "core/user_counts.h"
 #include "runtime/log.h"
 #include "runtime/process.h"
 #include "store/directory_id.h"
@@ -33,6 +34,8 @@ constexpr Duration kMaxFinalGatherTime = std::chrono::milliseconds(500);
 constexpr int kStopTimePerFinalGatherTime = 10;
 // New gathers are deferred for this long while a client does not read its replies.
 constexpr Duration kUnreadReplyTimeout = std::chrono::milliseconds(100);
+// One paused client stays within a user's limit, whatever the quota.
+constexpr uint64_t kMinUserUnreadBytes = 4 * kMaxReplyBytes;
 
 // An empty path stays empty.
 template <typename Path>
@@ -208,6 +211,11 @@ Result<> NodeRuntime::OpenClientSocket() {
   const uint64_t call_bytes = std::min(node_options->memory_quota_bytes, UINT64_MAX / 2);
   options.disconnect_bytes += call_bytes;
   options.max_gather_reply_bytes += call_bytes;
+  options.max_user_unread_bytes =
+      std::max(GetUserLimit(*node_options, call_bytes), kMinUserUnreadBytes);
+  options.max_total_unread_bytes = std::max(call_bytes, options.max_user_unread_bytes);
+  options.slow_client_bytes =
+      std::min(options.slow_client_bytes, options.max_user_unread_bytes / 3);
   clients_.emplace(options, std::move(*listener), epoll_descriptor_,
                    static_cast<RequestHandler&>(*this));
   return {};

@@ -28,7 +28,8 @@ class ClientServerLimitTest : public testing::Test, public RequestHandler {
                           const std::string& /*arguments_json*/) override {
     ++request_count_;
   }
-  void HandleDisconnect(ClientId /*client*/) override {}
+  void HandleDisconnect(ClientId client) override { closed_clients_.push_back(client); }
+  void SetClientSlow(ClientId client, bool is_slow) override { is_slow_[client] = is_slow; }
 
   void SendRequests(uint64_t count) {
     for (uint64_t id = 1; id <= count; ++id)
@@ -48,7 +49,74 @@ class ClientServerLimitTest : public testing::Test, public RequestHandler {
   ipc::Descriptor socket_;
   ipc::FrameWriter writer_;
   int request_count_ = 0;
+  std::vector<ClientId> closed_clients_;
+  std::map<ClientId, bool> is_slow_;
 };
+
+// K1803. Each client has one request, and reads nothing until ReadReplies.
+class UnreadReplyTest : public ClientServerLimitTest {
+ protected:
+  void StartServer(Duration stall_timeout) {
+    limited_server_.emplace(
+        ClientServerOptions{.max_user_unread_bytes = 40 << 20, .stall_timeout = stall_timeout},
+        nullptr, limited_epoll_.Get(), *this);
+  }
+  void RunServer() {
+    limited_server_->Flush();
+    for (epoll_event event{}; epoll_wait(limited_epoll_.Get(), &event, 1, 0) == 1;
+         limited_server_->Flush())
+      limited_server_->HandleEvent(event.data.u64, event.events);
+  }
+  ClientId AddClient(size_t reply_count) {
+    std::array<int, 2> pair{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()), 0);
+    const ClientId client = kClientId + sockets_.size();
+    sockets_.emplace_back(pair[0]);
+    limited_server_->AddConnection(ipc::Descriptor(pair[1]));
+    ipc::FrameWriter writer;
+    ipc::WriteClientHello(writer);
+    ipc::WriteAdminMessage(writer, ipc::FrameType::kAdminRequest,
+                           {1, AdminCommand::kGetInfo, "{}"});
+    EXPECT_TRUE(writer.Flush(pair[0]));
+    RunServer();
+    if (reply_count == 0) return client;
+    limited_server_->SendReply(
+        {client, 1}, GatherProgress{std::vector(reply_count, ShardResult{.result = reply_})});
+    RunServer();
+    return client;
+  }
+  void ReadReplies(ClientId client) {
+    std::vector<char> buffer(1 << 20);
+    while (read(sockets_[client - kClientId].Get(), buffer.data(), buffer.size()) > 0) RunServer();
+  }
+
+  const PayloadRef reply_ = MemoryPayload::Copy(std::vector<std::byte>(1 << 20));
+  ipc::Descriptor limited_epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  std::optional<ClientServer> limited_server_;
+  std::vector<ipc::Descriptor> sockets_;
+};
+
+TEST_F(UnreadReplyTest, GathersOfAUserPauseUntilItIsBelowItsLimit) {
+  StartServer(std::chrono::hours(1));
+  const ClientId idle = AddClient(0);
+  const ClientId first = AddClient(30);
+  EXPECT_FALSE(is_slow_[idle]);
+  const ClientId second = AddClient(30);
+  for (const ClientId client : {idle, first, second}) EXPECT_TRUE(is_slow_[client]);
+  ReadReplies(first);
+  for (const ClientId client : {idle, first, second}) EXPECT_FALSE(is_slow_[client]);
+  EXPECT_THAT(closed_clients_, testing::IsEmpty());
+}
+
+TEST_F(UnreadReplyTest, LongestStalledClientMakesRoom) {
+  StartServer(Duration::zero());
+  const ClientId idle = AddClient(0);
+  const ClientId first = AddClient(30);
+  const ClientId second = AddClient(30);
+  const ClientId third = AddClient(30);
+  EXPECT_THAT(closed_clients_, testing::ElementsAre(first, second));
+  for (const ClientId client : {idle, third}) EXPECT_FALSE(is_slow_[client]);
+}
 
 TEST_F(ClientServerLimitTest, HandlesOneAdminRequestInAnIteration) {
   SendRequests(500);

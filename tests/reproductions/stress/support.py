@@ -38,7 +38,8 @@ int main(int argc, char** argv) {
   std::vector<std::unique_ptr<coflow::Client>> clients;
   for (int index = 1; index < argc; ++index) {
     auto client = coflow::Client::Connect(argv[index], options);
-    if (!client || !(*client)->Serve("search", handle_request, {.thread_count = 4})) return 1;
+    const coflow::ServeOptions serve_options{.allow_all_users = true, .thread_count = 4};
+    if (!client || !(*client)->Serve("search", handle_request, serve_options)) return 1;
     clients.push_back(std::move(*client));
   }
   std::puts("registered");
