@@ -74,5 +74,26 @@ TEST_F(DeadHostTest, CallsToADeadHostLeaveTheRetriesToLiveOnes) {
   EXPECT_TRUE(has_dropped);
 }
 
+// K1802. Each check of a gather is an event, and visits all of its shards.
+TEST_F(DeadHostTest, WideGathersShareOneRateOfChecks) {
+  Start({.host_count = 3, .fabric = {.link_mbps = 10'000}});
+  cluster->GetHost(1).Kill();
+  for (int count = 0; count < 16; ++count) {
+    Launch({.timeout = 60s, .shards = std::vector<ReplicaList>(8192, {1})});
+    cluster->RunFor(31ms);
+  }
+  cluster->RunFor(2s);
+  const uint64_t event_count = cluster->GetQueue().GetEventCount();
+  cluster->RunFor(1s);
+  EXPECT_LT(cluster->GetQueue().GetEventCount() - event_count, 400);
+
+  // The checks of narrow gathers do not wait for them.
+  bool has_dropped = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.destination != 2 || std::exchange(has_dropped, true);
+  });
+  ExpectComplete(Launch({.timeout = 100ms, .shards = {{2}}}));
+}
+
 }  // namespace
 }  // namespace coflow

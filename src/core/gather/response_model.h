@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/gather/budgets.h"
+#include "core/gather/check_pacer.h"
 #include "core/gather/shard_resolver.h"
 #include "core/port/ports.h"
 
@@ -23,6 +24,7 @@ struct ResponseModel {
   ShardResolver resolver;
   RetryBudget retry_budget;
   HedgeBudget hedge_budget;
+  CheckPacer check_pacer;
 };
 
 }  // namespace coflow

@@ -8,6 +8,8 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
                            LatencyEstimator& handler_time, Duration ack_delay)
     : services_(ports.GetServices()),
       peers_(ports.GetPeers()),
+      demand_(demand),
+      pacer_(model.check_pacer),
       table_(table),
       scheduler_(scheduler),
       ack_delay_(ack_delay),
@@ -97,6 +99,14 @@ bool ShardMonitor::IsBacklogged(const Shard& shard) const {
 
 void ShardMonitor::CheckShards() {
   const Time now = services_.now;
+  if (!reserved_time_) {
+    const uint32_t shard_count = table_.GetSize() - table_.GetCount(ShardState::kHeld) -
+                                 table_.GetCount(ShardState::kDelivered) -
+                                 table_.GetCount(ShardState::kFailed);
+    reserved_time_ = pacer_.ReserveCheck(now, demand_.GetSpec().owner_uid, shard_count);
+  }
+  if (now < *reserved_time_) return;
+  reserved_time_.reset();
   table_.PruneUnfinished();
   for (Shard& shard : table_.GetUnfinished()) {
     // A transfer recovers lost bytes itself, unless its sender has lost the reply.

@@ -29,8 +29,11 @@ class ShardMonitor {
   // Bytes of the shard's reply have arrived without its first datagram.
   void HandleLostAnnouncement(Shard& shard) { losses_.HandleLostAnnouncement(shard); }
 
-  [[nodiscard]] Time GetCheckTime() const { return check_time_; }
+  [[nodiscard]] Time GetCheckTime() const {
+    return std::max(check_time_, reserved_time_.value_or(Time::min()));
+  }
   void RequestCheck();
+  // It only postpones the check if the CheckPacer has no time for it now.
   void CheckShards();
   // Call when the gather ends.
   void UpdateModel() { timer_.UpdateModel(); }
@@ -52,6 +55,8 @@ class ShardMonitor {
 
   NodeServices& services_;
   const Peers& peers_;
+  const Demand& demand_;
+  CheckPacer& pacer_;
   ShardTable& table_;
   RequestScheduler& scheduler_;
   const Duration ack_delay_;
@@ -60,6 +65,7 @@ class ShardMonitor {
   LossRecovery losses_;
   StragglerMonitor stragglers_;
   Time check_time_ = kNever;
+  std::optional<Time> reserved_time_;  // Of a check that `pacer_` has postponed.
   bool are_all_shards_silent_ = false;
 };
 
