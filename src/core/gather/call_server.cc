@@ -365,9 +365,11 @@ void CallServer::RecordNestedCost(ClientId client, uint64_t call_id, const Neste
 }
 
 bool CallServer::HasUnfinishedCalls() {
-  if (expected_fetch_count_ > 0) return true;
-  return std::ranges::any_of(
-      calls_.GetCalls(), [&](const auto& entry) { return responder_.IsUnfinished(*entry.second); });
+  if (expected_fetch_count_ > 0 || calls_.GetUsage().unanswered_count > 0) return true;
+  for (; const Call* call = calls_.GetSendingCall(); calls_.SkipSendingCall()) {
+    if (responder_.IsUnfinished(*call)) return true;
+  }
+  return false;
 }
 
 void CallServer::HandleDeferral(ClientId client, uint64_t call_id) {

@@ -102,9 +102,12 @@ void CallTable::Erase(Call& call) {
 void CallTable::Schedule(Call& call) {
   const Time time = std::min(call.ack_time, call.deadline);
   call.retention_link.Unlink();
+  const bool is_sending =
+      call.state == CallState::kAnswered || call.transfer == ReplyTransfer::kCreated;
+  if (is_sending) sending_calls_.MoveToBack(call);
   if (call.IsUnanswered() ? !call.is_short : call.ack_time != kNever) {
     call.timer.Set(time);
-  } else if (call.state <= CallState::kAnswered || call.transfer == ReplyTransfer::kCreated) {
+  } else if (call.IsUnanswered() || is_sending) {
     call.timer.SetLazily(time);
   } else {
     call.timer.Stop();

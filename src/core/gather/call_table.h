@@ -63,6 +63,9 @@ class CallTable {
   // The finished call that is the next candidate for an eviction, or null.
   [[nodiscard]] Call* GetEvictionCandidate() const { return finished_calls_.GetFront(); }
   void SkipEvictionCandidate() { finished_calls_.MoveToBack(*finished_calls_.GetFront()); }
+  // A call whose reply may not have left, or null. Once skipped, it returns only after a Schedule.
+  [[nodiscard]] Call* GetSendingCall() const { return sending_calls_.GetFront(); }
+  void SkipSendingCall() { sending_calls_.GetFront()->retention_link.Unlink(); }
 
   [[nodiscard]] const CallUsage& GetUsage() const { return total_usage_; }
   [[nodiscard]] CallUsage GetUsage(uint32_t uid) const;
@@ -70,7 +73,6 @@ class CallTable {
     return usages_;
   }
   [[nodiscard]] uint64_t GetPayloadBytes() const { return payload_bytes_; }
-  [[nodiscard]] const auto& GetCalls() const { return calls_; }
   void ListHotState(CacheLineList& list) const;
 
  private:
@@ -82,6 +84,7 @@ class CallTable {
   TimerQueue timers_;
   Call* due_call_ = nullptr;  // Set by a timer.
   IntrusiveList<Call, &Call::eviction_link> finished_calls_;
+  IntrusiveList<Call, &Call::retention_link> sending_calls_;
   // By the end of the interval of their deadlines. A list can be empty.
   std::map<Time, IntrusiveList<Call, &Call::retention_link>> retained_calls_;
   CallUsage total_usage_;

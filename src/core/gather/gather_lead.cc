@@ -136,6 +136,7 @@ void GatherLead::AddGather(const GatherId& id, RequestHandle handle, const Query
                                          std::move(history), std::move(version));
   request_bytes_by_uid_[uid] += gather->SumRequestBytes();
   gathers_by_handle_[{handle.client, handle.request_id}] = gather.get();
+  deadlines_.insert(gather->GetDeadline());
   if (gather->GetParentCallId() != 0)
     nested_gathers_.emplace(gather->GetParentCallId(), id.GetKey());
   if (is_parent_demoted) gather->DemoteWithParent();
@@ -261,11 +262,7 @@ void GatherLead::HandleProgress(HostId peer, const CallProgressFrame& frame) {
 }
 
 std::optional<Time> GatherLead::GetLatestDeadline() const {
-  std::optional<Time> latest;
-  for (const auto& [key, gather] : gathers_) {
-    latest = std::max(latest.value_or(Time::min()), gather->GetDeadline());
-  }
-  return latest;
+  return deadlines_.empty() ? std::nullopt : std::optional(*deadlines_.rbegin());
 }
 
 Time GatherLead::GetEarliestStartTime() const {
@@ -291,6 +288,7 @@ bool GatherLead::Poll() {
     shard_counts_.Remove(gather.GetCallerUid(), gather.GetShardCount());
     request_bytes_by_uid_[gather.GetCallerUid()] -= gather.SumRequestBytes();
     gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
+    deadlines_.erase(deadlines_.find(gather.GetDeadline()));
     waiting_gathers_.erase({gather.GetCallerUid(), gather.GetDeadline(), key});
     resources_.displaced_gathers.erase({gather.GetDeadline(), key});
     nested_gathers_.erase({gather.GetParentCallId(), key});

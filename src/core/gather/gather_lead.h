@@ -73,6 +73,7 @@ class GatherLead {
   std::map<ServiceName, std::shared_ptr<ServiceHistory>, ServiceNameLess> histories_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Gather>> gathers_;
   absl::btree_map<std::pair<ClientId, uint64_t>, Gather*> gathers_by_handle_;
+  absl::btree_multiset<Time> deadlines_;
   absl::btree_set<std::tuple<uint32_t, Time, CoflowKey>> waiting_gathers_;  // By uid and deadline.
   absl::btree_set<std::pair<uint64_t, CoflowKey>> nested_gathers_;  // By their parent's call id.
   absl::flat_hash_map<uint32_t, uint64_t> request_bytes_by_uid_;
