@@ -1,6 +1,6 @@
 # K1818: `coflow serve` reads no signal during an update
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,6 @@ Severity: other
 
 **Cause** The thread that reads signals waits in `UpdateService`.
 
-**What remains** Update asynchronously. No fix has been tried.
+**Fix** The registration and the updates are asynchronous, and a signal ends the wait for either. Signals are blocked only after the connection, which can wait for a paused daemon too.
 
-**Tests** `tests/reproductions/clients/serve_ignores_signals_during_update.py`, which is expected to fail.
+**Tests** `test_serve_command_reads_signals_while_an_update_waits`. Script: `clients/serve_ignores_signals_during_update`.

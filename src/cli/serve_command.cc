@@ -19,6 +19,7 @@
 #include "cli/file_io.h"
 #include "cli/process_tree.h"
 #include "cli/quantity.h"
+#include "client/client_impl.h"
 #include "client/service_update_reader.h"
 #include "ipc/descriptor.h"
 
@@ -141,6 +142,18 @@ Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request
   return exited.map([&] { return Buffer(std::move(*reply)); });
 }
 
+// Returns the result of the request that `start` submits, or nothing once a signal is pending. The
+// daemon may be paused, and an update also waits for the requests of the shards that it removes.
+std::optional<Result<>> WaitForResultOrSignal(int signal_descriptor,
+                                              absl::FunctionRef<void(Callback<>)> start) {
+  std::future<Result<>> result = StartFuture<void>(start);
+  while (result.wait_for(kSignalPollInterval) == std::future_status::timeout) {
+    pollfd signal_event{signal_descriptor, POLLIN};
+    if (poll(&signal_event, 1, 0) > 0) return std::nullopt;
+  }
+  return result.get();
+}
+
 class ServeCommand final : public Command {
  public:
   void AddOptions(CLI::App& app) override {
@@ -204,7 +217,10 @@ class ServeCommand final : public Command {
 
     // An ignored SIGCHLD is inherited, and makes the kernel discard the programs' exit statuses.
     std::signal(SIGCHLD, SIG_DFL);
-    // The client's threads inherit the mask, so that only this thread takes these signals.
+    // Until the service is registered, a signal may end the process. The client's threads take
+    // none.
+    const auto connection = Connection::Open(socket_path_);
+    if (!connection) return tl::unexpected(connection.error());
     sigset_t stop_signals;
     sigemptyset(&stop_signals);
     for (const int number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, number);
@@ -212,25 +228,20 @@ class ServeCommand final : public Command {
     const ipc::Descriptor signals(signalfd(-1, &stop_signals, SFD_CLOEXEC));
     if (!signals.IsOpen()) return ipc::MakeSystemError(errno, "cannot create a signalfd");
     if (!command_.empty()) killer = std::make_unique<ProcessTreeKiller>();
-    const auto connection = Connection::Open(socket_path_);
-    if (!connection) return tl::unexpected(connection.error());
-    return connection->client->Serve(service_, handle_request, options_).map([&] {
-      const std::string host = connection->hosts.GetName(connection->client->GetHostId());
+    Client& client = *connection->client;
+    const std::optional<Result<>> served =
+        WaitForResultOrSignal(signals.Get(), [&](Callback<> callback) {
+          client.ServeAsync(service_, handle_request, options_, std::move(callback));
+        });
+    if (served) {
+      if (!*served) return tl::unexpected(served->error());
+      const std::string host = connection->hosts.GetName(client.GetHostId());
       output.PrintResult({{"service", service_}, {"host", host}},
                          fmt::format("serving {:?} on {}", service_, host));
-      Client& client = *connection->client;
       ApplyUpdatesUntilSignal(client, signals.Get(), output);
-      int signal_number = 0;
-      sigwait(&stop_signals, &signal_number);
-      const auto stopped =
-          std::async(std::launch::async, [&] { client.StopServing(service_, drain_timeout_); });
-      const timespec no_wait{};
-      while (stopped.wait_for(kSignalPollInterval) == std::future_status::timeout) {
-        if (sigtimedwait(&stop_signals, nullptr, &no_wait) > 0)
-          client.StopServing(service_, Duration());
-      }
-      return ExitCode::kSuccess;
-    });
+    }
+    StopService(client, stop_signals);
+    return ExitCode::kSuccess;
   }
 
  private:
@@ -243,12 +254,29 @@ class ServeCommand final : public Command {
       if (events[0].revents != 0) return;
       if (events[1].revents == 0) continue;
       for (const Result<ServiceUpdate>& update : updates_.ReadUpdates()) {
-        const Result<> updated = update.and_then(
-            [&](const ServiceUpdate& value) { return client.UpdateService(service_, value); });
-        updated ? output.PrintResult({{"service", service_}, {"updated", true}},
-                                     fmt::format("updated {:?}", service_))
-                : output.PrintError(updated.error());
+        const std::optional<Result<>> updated =
+            WaitForResultOrSignal(signal_descriptor, [&](Callback<> callback) {
+              update ? client.UpdateServiceAsync(service_, *update, std::move(callback))
+                     : callback(tl::unexpected(update.error()));
+            });
+        if (!updated) return;
+        *updated ? output.PrintResult({{"service", service_}, {"updated", true}},
+                                      fmt::format("updated {:?}", service_))
+                 : output.PrintError(updated->error());
       }
+    }
+  }
+
+  // One of `stop_signals` must be pending. A second one cancels the running requests.
+  void StopService(Client& client, const sigset_t& stop_signals) const {
+    int signal_number = 0;
+    sigwait(&stop_signals, &signal_number);
+    const auto stopped =
+        std::async(std::launch::async, [&] { client.StopServing(service_, drain_timeout_); });
+    const timespec no_wait{};
+    while (stopped.wait_for(kSignalPollInterval) == std::future_status::timeout) {
+      if (sigtimedwait(&stop_signals, nullptr, &no_wait) > 0)
+        client.StopServing(service_, Duration());
     }
   }
 
