@@ -1,6 +1,6 @@
 # K1817: Python's `stop_serving` does nothing while `serve` is still waiting
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,6 @@ Severity: other
 
 **Cause** The client lists a service only once its registration has ended.
 
-**What remains** List it before the wait. No fix has been tried.
+**Fix** The client lists the service before its handler can start, so `stop_serving` and `close` find it. The interrupted `serve` raises `UnavailableError`.
 
-**Tests** `tests/reproductions/clients/python_stop_during_serve_keeps_service.py`, which is expected to fail.
+**Tests** `test_stop_ends_a_service_whose_serve_is_still_waiting`. Script: `clients/python_stop_during_serve_keeps_service`.

@@ -139,11 +139,14 @@ class AsyncClient(
         capacity as `concurrency`. Without it, the number of tasks is not limited.
         """
         arguments = service, allowed_uids, allow_all_users, 1, concurrency
-        with self._start_serve(*arguments, shard_ids, version, weight) as (queue, registered):
-            # The first requests can precede the result, which waits for the last host.
-            tasks = LoopService(service, queue, handler, self)
+        with self._start_serve(
+            lambda queue: LoopService(service, queue, handler, self),
+            *arguments,
+            shard_ids,
+            version,
+            weight,
+        ) as (_, registered):
             await self._wait_for_reply(registered)
-            self._services.append(tasks)
 
     async def stop_serving(
         self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT, *, version: str | None = None

@@ -287,6 +287,7 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
     @contextlib.contextmanager
     def _start_serve(
         self,
+        create_service: Callable[[RequestQueue], ServiceType],
         service: str,
         allowed_uids: Iterable[int],
         allow_all_users: bool,
@@ -295,8 +296,12 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         shard_ids: Iterable[int],
         version: str | None,
         weight: int,
-    ) -> Iterator[tuple[RequestQueue, Operation]]:
-        """Yields the queue and its registration, which an exception in the block withdraws."""
+    ) -> Iterator[tuple[ServiceType, Operation]]:
+        """Yields the service and its registration, which an exception in the block withdraws.
+
+        The first requests can precede the registration's result, which waits for the last host. So
+        a stop must find the service from the start.
+        """
         queue, registered = self._connection.serve(
             service,
             [check_integer("an element of allowed_uids", uid, 2**32) for uid in allowed_uids],
@@ -308,9 +313,17 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
             check_integer("weight", weight, 2**32),
         )
         try:
-            yield queue, registered
+            created = create_service(queue)
         except BaseException:
             queue.drain(0)
+            raise
+        self._remove_drained_services()
+        self._services.append(created)
+        try:
+            yield created, registered
+        except BaseException:
+            if not created.is_draining():  # The failure must not shorten a stop that caused it.
+                created.start_drain(0)
             raise
 
     def _start_update_service(

@@ -144,12 +144,15 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         that names no `version` chooses one by `weight`.
         """
         arguments = service, allowed_uids, allow_all_users, thread_count, concurrency
-        with self._start_serve(*arguments, shard_ids, version, weight) as (queue, registered):
-            # The first requests can precede the result, which waits for the last host.
-            threads = ThreadService(service, queue, handler, self, thread_count)
+        with self._start_serve(
+            lambda queue: ThreadService(service, queue, handler, self, thread_count),
+            *arguments,
+            shard_ids,
+            version,
+            weight,
+        ) as (threads, registered):
             threads.start_threads()
             wait_for_reply(registered)
-            self._services.append(threads)
 
     def stop_serving(
         self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT, *, version: str | None = None

@@ -128,6 +128,9 @@ class Service(abc.ABC):
         drained = self._drained = self._queue.drain(encode_age("timeout", timeout))
         return drained
 
+    def is_draining(self) -> bool:
+        return self._drained is not None
+
     def is_drained(self) -> bool:
         return self._drained is not None and self._drained.has_reply(0)
 
@@ -159,16 +162,21 @@ class ThreadService(Service):
             threading.Thread(target=self._serve_requests, name=f"coflow-{self.name}", daemon=True)
             for _ in range(thread_count)
         ]
+        self._start_lock = threading.Lock()
 
     def start_threads(self) -> None:
-        for thread in self._threads:
-            thread.start()
+        with self._start_lock:
+            for thread in self._threads:
+                thread.start()
 
     def is_in_handler(self) -> bool:
         return threading.current_thread() in self._threads
 
     def wait_for_handlers(self) -> None:
-        for thread in self._threads:
+        """A thread that starts after this call finds the queue closed."""
+        with self._start_lock:
+            started_threads = [thread for thread in self._threads if thread.ident is not None]
+        for thread in started_threads:
             thread.join()
 
     def _handle_next_request(self) -> bool:

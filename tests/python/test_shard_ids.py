@@ -5,6 +5,7 @@ import concurrent.futures
 import json
 import os
 import pathlib
+import signal
 import subprocess
 import sys
 import threading
@@ -171,6 +172,41 @@ def test_asyncio_client_serves_and_updates_shards(cluster):
             assert (await client.gather("search", shard_ids=[2], timeout=TIMEOUT)).absent_shards
 
     asyncio.run(run())
+
+
+def test_stop_ends_a_service_whose_serve_is_still_waiting(cluster):
+    async def run():
+        path = cluster.get_socket_path(0)
+        async with await coflow.AsyncClient.connect(path) as async_client:
+            with coflow.Client(path) as client:
+                cluster.get_process(0).send_signal(signal.SIGSTOP)
+                serves = asyncio.gather(
+                    async_client.serve("search", describe_request, shard_ids=[1]),
+                    asyncio.to_thread(client.serve, "search", describe_request, shard_ids=[2]),
+                    return_exceptions=True,
+                )
+                while "coflow-search" not in [thread.name for thread in threading.enumerate()]:
+                    await asyncio.sleep(0.01)
+                await async_client.stop_serving("search", 0)
+                client.stop_serving("search", 0)
+                cluster.get_process(0).send_signal(signal.SIGCONT)
+                assert [type(result) for result in await serves] == [coflow.UnavailableError] * 2
+                assert client.gather("search", shard_ids=[1, 2], timeout=5).wait().reply_count == 0
+
+    asyncio.run(run())
+
+
+def test_serve_command_reads_signals_while_an_update_waits(cluster, start_process):
+    command = [cluster.cli_path, "serve", "search", "--socket", cluster.get_socket_path(0)]
+    command += ["--shard-ids", "1", "--updates", "-", "--drain-timeout", "0s"]
+    server = start_process(command, stdin=subprocess.PIPE, stderr=subprocess.STDOUT)
+    assert server.stdout.readline().startswith("serving")
+    cluster.get_process(0).send_signal(signal.SIGSTOP)
+    server.stdin.write("weight=many\nweight=5\n")
+    server.stdin.flush()
+    assert "weight=many" in server.stdout.readline()  # So it has read the second line too.
+    server.terminate()
+    assert server.wait(TIMEOUT) == 0
 
 
 def test_commands_serve_update_and_gather_shards(cluster, cluster_directory, start_process):
