@@ -393,6 +393,14 @@ void coflow_release_request(coflow_request* request);
  * called again: it returns the service's next request, or NULL if none can start at once. Outside a
  * handler it returns NULL. */
 coflow_request* coflow_take_next_request(void);
+/* For a language in which a handler can end its thread without returning. The handler calls it
+ * after its answer. The library replaces the thread, and no longer waits for the handler. It
+ * returns only with an error, such as outside a handler of `client`. */
+coflow_error coflow_abandon_handler_thread(coflow_client* client);
+/* For a language that destroys a dropped request only much later. If `request` is cancelled and
+ * holds a worker of a stated `concurrency`, it fails at once, which frees that worker. It stays
+ * valid and keeps its cancel callbacks until its one answer, which is then discarded. */
+coflow_error coflow_free_worker_if_cancelled(coflow_request* request);
 /* Returns nonzero once an answer is useless, because the gather has ended. */
 int coflow_is_request_cancelled(const coflow_request* request);
 /* Calls `callback` once if `request` is cancelled before it is answered, and at once if it is

@@ -449,6 +449,22 @@ coflow_request* coflow_take_next_request(void) {
   return request;
 }
 
+coflow_error coflow_abandon_handler_thread(coflow_client* client) {
+  return RunCall({{"client", client}}, [&] {
+    return coflow::ServiceRunner::AbandonThread(
+        *coflow::Client::Impl::Get(*client->client).event_loop);
+  });
+}
+
+coflow_error coflow_free_worker_if_cancelled(coflow_request* request) {
+  return RunCall({{"request", request}}, [&] {
+    // A copy, because a cancel callback may free `request`.
+    const coflow::Request source = static_cast<coflow::OwnedRequest*>(request)->source;
+    coflow::ServiceRunner::FreeWorkerIfCancelled(source);
+    return Result<>();
+  });
+}
+
 void coflow_retain_request(coflow_request* request) {
   if (request != nullptr) ++static_cast<coflow::OwnedRequest*>(request)->reference_count;
 }

@@ -228,6 +228,13 @@ Result<ThreadReservation> EventLoop::ReserveThreads(size_t count) try {
   return MakeThreadError(error);
 }
 
+void EventLoop::DetachCurrentThread() {
+  const std::lock_guard lock(threads_mutex_);
+  const auto thread = std::ranges::find(threads_, std::this_thread::get_id(), &std::thread::get_id);
+  thread->detach();
+  threads_.erase(thread);
+}
+
 void EventLoop::StartThreads() {
   const ScopedSignalBlock signal_block;
   StartLoopThread(false);

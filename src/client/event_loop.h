@@ -140,6 +140,8 @@ class EventLoop {
   void StartThreads();
   // Lets `count` more blocking tasks run at once. Thread-safe.
   Result<ThreadReservation> ReserveThreads(size_t count);
+  // For a blocking task that never returns. The destructor then does not wait for its thread.
+  void DetachCurrentThread();
   [[nodiscard]] const std::shared_ptr<EventDispatcher>& GetDispatcher() const {
     return dispatcher_;
   }

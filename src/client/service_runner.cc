@@ -1,6 +1,7 @@
 #include "client/service_runner.h"
 
 #include <cxxabi.h>
+#include <unistd.h>
 
 #include "client/buffer.h"
 
@@ -17,6 +18,10 @@ constexpr Duration kMaxBatchedHandlerTime = std::chrono::microseconds(30);
 thread_local ServiceRunner* current_runner = nullptr;
 thread_local uint64_t current_call_id = 0;
 
+tl::unexpected<Error> MakeCancellationError() {
+  return MakeError(ErrorCode::kMissed, "the request was cancelled");
+}
+
 }  // namespace
 
 struct Request::State {
@@ -32,7 +37,7 @@ struct Request::State {
   ~State() {
     if (is_answered) return;
     service->Answer(*this, IsCancelled()
-                               ? MakeError(ErrorCode::kMissed, "the request was cancelled")
+                               ? MakeCancellationError()
                                : MakeError(ErrorCode::kInternal,
                                            "the handler destroyed the request without an answer"));
   }
@@ -50,6 +55,7 @@ struct Request::State {
   bool holds_worker = false;
   bool is_deferred = false;
   bool is_answered = false;
+  bool is_answered_for_handler = false;  // By FreeWorkerIfCancelled.
   std::vector<std::function<void()>> cancel_callbacks;
 };
 
@@ -181,7 +187,7 @@ void ServiceRunner::CancelCalls(uint64_t call_id) {
 
 void ServiceRunner::AddCancelCallback(Request::State& call, std::function<void()> callback) {
   std::unique_lock lock(mutex_);
-  if (call.is_answered || !callback) return;
+  if ((call.is_answered && !call.is_answered_for_handler) || !callback) return;
   if (!call.IsCancelled()) {
     call.cancel_callbacks.push_back(std::move(callback));
     cancel_deadlines_.emplace(call.call.deadline, call.call.call_id);
@@ -254,6 +260,32 @@ void ServiceRunner::FinishHandler(uint64_t call_id) {
   if (call == unanswered_calls_.end() || std::exchange(call->second->is_deferred, true)) return;
   lock.unlock();
   connection_->Continue(0, DeferRequest{call_id});
+}
+
+Result<> ServiceRunner::AbandonThread(EventLoop& loop) {
+  ServiceRunner* const runner = current_runner;
+  if (runner == nullptr || &runner->connection_->GetDispatcher() != loop.GetDispatcher().get())
+    return MakeError(ErrorCode::kInvalidArgument, "the thread must run a handler of client");
+  const Result<ThreadReservation> replacement = loop.ReserveThreads(1);
+  loop.DetachCurrentThread();
+  std::unique_lock lock(runner->mutex_);
+  --runner->runner_count_;
+  runner->WakeWorker();
+  runner->DestroyHandlerIfIdle(lock);
+  lock.unlock();
+  while (true) pause();
+}
+
+void ServiceRunner::FreeWorkerIfCancelled(const Request& request) {
+  Request::State& call = *request.state_;
+  ServiceRunner& runner = *call.service;
+  if (runner.concurrency_ == 0 || !call.IsCancelled()) return;
+  std::unique_lock lock(runner.mutex_);
+  if (call.is_answered) return;
+  call.is_answered_for_handler = true;
+  lock.unlock();
+  runner.CancelCalls(call.call.call_id);  // The answer would withdraw the cancel callbacks.
+  runner.Answer(call, MakeCancellationError());
 }
 
 void ServiceRunner::ListHotState(CacheLineList& list) {

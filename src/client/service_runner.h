@@ -61,6 +61,9 @@ class ServiceRunner final : public BlockingTask,
   void FinishHandler(uint64_t call_id);
   // FinishHandler and TakeRequest for the handler that this thread is running, if there is one.
   static std::optional<Request> TakeNextRequest();
+  // See coflow_abandon_handler_thread and coflow_free_worker_if_cancelled.
+  static Result<> AbandonThread(EventLoop& loop);
+  static void FreeWorkerIfCancelled(const Request& request);
   // Does nothing if `call` has been answered.
   void Answer(Request::State& call, Result<PayloadRef> result, bool is_declined = false);
   void AddCancelCallback(Request::State& call, std::function<void()> callback);
