@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"context"
+	"sync"
 	"time"
 	"unsafe"
 )
@@ -176,14 +177,16 @@ func (g *runningGather) collect(ctx context.Context) (Result, error) {
 	if g.options.OnReply == nil {
 		g.result.Replies = make([]Reply, 0, len(g.hasReplied))
 	}
-	for done := ctx.Done(); ; {
+	done := ctx.Done()
+	if done != nil && (g.options.OnReply != nil || g.options.OnUpdate != nil) {
+		defer g.watchContext(ctx)() // A callback may block this goroutine.
+		done = nil
+	}
+	for {
 		select {
 		case <-done:
 			done = nil
-			// At the deadline libcoflow ends the gather itself, and reports that reason.
-			if ctx.Err() != context.DeadlineExceeded {
-				C.coflow_go_cancel_gather(g.native)
-			}
+			g.cancelUnlessExpired(ctx)
 		case <-g.isReady:
 			events := g.takeEvents()
 			g.deliverEvents(events)
@@ -192,6 +195,37 @@ func (g *runningGather) collect(ctx context.Context) (Result, error) {
 				return g.result, err
 			}
 		}
+	}
+}
+
+// watchContext cancels the gather with ctx, in a new goroutine. The returned function ends that.
+func (g *runningGather) watchContext(ctx context.Context) func() {
+	var mutex sync.Mutex // Keeps g.native from being freed during the cancellation.
+	isStopped := false
+	stopped := make(chan struct{})
+	go func() {
+		select {
+		case <-ctx.Done():
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !isStopped {
+				g.cancelUnlessExpired(ctx)
+			}
+		case <-stopped:
+		}
+	}()
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStopped = true
+		close(stopped)
+	}
+}
+
+// cancelUnlessExpired leaves a gather at its deadline to libcoflow, which reports that reason.
+func (g *runningGather) cancelUnlessExpired(ctx context.Context) {
+	if ctx.Err() != context.DeadlineExceeded {
+		C.coflow_go_cancel_gather(g.native)
 	}
 }
 

@@ -93,6 +93,25 @@ func TestPayloadsStayValidAfterCloseAndGarbageCollection(t *testing.T) {
 	})
 }
 
+func TestBlockedOnReplyDoesNotDeferTheCancellation(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
+		contexts := serveBlockingShards(t, server)
+		ctx, cancel := context.WithCancel(background)
+		defer cancel()
+		options := createOptions("block", 2)
+		options.OnReply = func(coflow.Reply) {
+			handlerContext := receive(t, contexts)
+			cancel()
+			receive(t, handlerContext.Done())
+			expectEqual(t, "the handler's error", handlerContext.Err(), context.Canceled)
+		}
+
+		_, err := caller.Gather(ctx, options)
+
+		expectError(t, err, context.Canceled, "cancelled")
+	})
+}
+
 func TestDeadlineReturnsThePartialResultAfterANotice(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
 		contexts := serveBlockingShards(t, server)

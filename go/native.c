@@ -2,6 +2,7 @@
 
 #include <errno.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <time.h>
@@ -28,8 +29,12 @@ struct coflow_go_gather {
 };
 
 static int notification_pipe = -1;
+static sigset_t go_signal_mask;
 
-void coflow_go_set_notification_pipe(int descriptor) { notification_pipe = descriptor; }
+void coflow_go_initialize(int pipe_descriptor) {
+  notification_pipe = pipe_descriptor;
+  pthread_sigmask(SIG_BLOCK, NULL, &go_signal_mask);
+}
 
 int64_t coflow_go_get_time_ns(void) {
   struct timespec now;
@@ -151,6 +156,10 @@ static void DescribeRequest(coflow_request* source, coflow_go_request* request) 
 }
 
 static void HandleRequest(void* context, coflow_request* source) {
+  /* The library's threads block signals, and a program that a handler starts would inherit that. */
+  static _Thread_local bool has_go_signal_mask;
+  if (!has_go_signal_mask) pthread_sigmask(SIG_SETMASK, &go_signal_mask, NULL);
+  has_go_signal_mask = true;
   coflow_go_request request;
   DescribeRequest(source, &request);
   coflowGoHandleRequest((uintptr_t)context, &request);

@@ -64,8 +64,8 @@ typedef struct coflow_go_request {
   size_t metadata_count;
 } coflow_go_request;
 
-/* Call it once, before the functions that take a token. */
-void coflow_go_set_notification_pipe(int descriptor);
+/* Call it once, before the other functions. Handlers get the signal mask of the calling thread. */
+void coflow_go_initialize(int pipe_descriptor);
 int64_t coflow_go_get_time_ns(void);
 
 coflow_error coflow_go_start_gather(coflow_client* client,

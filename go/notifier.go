@@ -65,7 +65,7 @@ func startNotifier() error {
 	if err != nil {
 		return newError(ErrResourceExhausted, "cannot create a pipe: %v", err)
 	}
-	C.coflow_go_set_notification_pipe(C.int(descriptors[1]))
+	C.coflow_go_initialize(C.int(descriptors[1]))
 	go readNotifications(os.NewFile(uintptr(descriptors[0]), "coflow notifications"))
 	notifier.isRunning = true
 	return nil

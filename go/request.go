@@ -54,7 +54,10 @@ func runHandler(s *service, ctx *requestContext, request *Request) {
 	isAnswered := false
 	defer func() {
 		if !isAnswered {
-			message := fmt.Sprintf("the handler panicked: %v", recover())
+			message := "the handler panicked with nil, or called runtime.Goexit"
+			if value := recover(); value != nil {
+				message = fmt.Sprintf("the handler panicked: %v", value)
+			}
 			log.Printf("coflow: service %q: %s\n%s", s.name, message, debug.Stack())
 			failRequest(ctx.detach(), Error{ErrInternal, message})
 		}

@@ -19,8 +19,7 @@ const AnyVersion = C.COFLOW_ANY_VERSION
 const DefaultDrainTimeout = 10 * time.Second
 
 // Handler answers one request with a reply or an error. It must be idempotent, and it may block.
-// It must not change a reply that it has returned. A panic fails only the request. It must not call
-// runtime.Goexit, because it may be running on a thread of libcoflow.
+// It must not change a reply that it has returned. A panic or runtime.Goexit fails only the request.
 //
 // ctx has the request's deadline. It is cancelled once the answer is useless, and when the handler
 // returns.
@@ -52,6 +51,7 @@ type ServiceUpdate struct {
 
 type service struct {
 	connection *connection
+	handle     *C.coflow_client
 	name       string
 	handler    Handler
 	// One handler at a time runs on the thread that received its request, which saves two context
@@ -88,7 +88,8 @@ func (c *Client) Serve(name string, handler Handler, options ServeOptions) error
 	}
 	return c.call(&a, func(handle *C.coflow_client) error {
 		s := &service{
-			connection: c.connection, name: name, handler: handler, hasEnded: make(chan struct{}),
+			connection: c.connection, handle: handle, name: name, handler: handler,
+			hasEnded: make(chan struct{}),
 		}
 		c.servicesMutex.Lock()
 		c.services[s] = struct{}{}
@@ -121,8 +122,7 @@ func coflowGoHandleRequest(handle C.uintptr_t, source *C.coflow_go_request) {
 
 func (s *service) startHandler(ctx *requestContext, request *Request) {
 	if s.hasInlineHandler.CompareAndSwap(false, true) {
-		runHandler(s, ctx, request)
-		s.hasInlineHandler.Store(false)
+		s.runInlineHandler(ctx, request)
 		return
 	}
 	s.goroutines.Add(1)
@@ -130,6 +130,22 @@ func (s *service) startHandler(ctx *requestContext, request *Request) {
 		defer s.goroutines.Done()
 		runHandler(s, ctx, request)
 	}()
+}
+
+// runInlineHandler blocks its thread for ever if the handler calls runtime.Goexit, because the end of
+// a goroutine that C has started would end the process. hasInlineHandler then stays set, so a service
+// loses at most one thread.
+func (s *service) runInlineHandler(ctx *requestContext, request *Request) {
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			// The handle is freed only after this handler has ended.
+			C.coflow_abandon_handler_thread(s.handle)
+		}
+	}()
+	runHandler(s, ctx, request)
+	hasReturned = true
+	s.hasInlineHandler.Store(false)
 }
 
 //export coflowGoReleaseService

@@ -7,6 +7,8 @@ import (
 	"io"
 	"log"
 	"os"
+	"os/exec"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,6 +79,45 @@ func TestErrorOrPanicFailsOnlyItsRequest(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestGoexitFailsOnlyItsRequest(t *testing.T) {
+	discardLog(t)
+	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
+		handler := func(_ context.Context, request *coflow.Request) ([]byte, error) {
+			if request.ShardIndex < 3 {
+				runtime.Goexit()
+			}
+			return nil, nil
+		}
+		for _, concurrency := range []int{1, 4} {
+			requireSuccess(t, server.Serve("exit", handler, coflow.ServeOptions{Concurrency: concurrency}))
+			for round := 0; round < 2; round++ {
+				result, _ := caller.Gather(background, createOptions("exit", 20))
+
+				expectEqual(t, "the absent shards", result.AbsentShards, []int{0, 1, 2})
+				for _, reply := range result.Replies {
+					if reply.ShardIndex < 3 {
+						expectError(t, reply.Err, coflow.ErrInternal, "Goexit")
+					}
+				}
+			}
+			requireSuccess(t, server.StopServing("exit", longTimeout))
+		}
+	})
+}
+
+func TestChildProcessOfAHandlerHasTheUsualSignalMask(t *testing.T) {
+	readChildMask := func(context.Context, *coflow.Request) ([]byte, error) {
+		return exec.Command("grep", "SigBlk", "/proc/self/status").Output()
+	}
+	expected, err := readChildMask(background, nil)
+	requireSuccess(t, err)
+	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
+		requireSuccess(t, server.Serve("mask", readChildMask, coflow.ServeOptions{}))
+		result := requireGather(t, caller, createOptions("mask", 1))
+		expectEqual(t, "the mask", listPayloads(result), []string{string(expected)})
 	})
 }
 

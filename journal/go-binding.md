@@ -25,7 +25,7 @@ The table has the CPU time of all processes for 100 replies of 1 KB, with the p5
 In the first run the baseline's p50 through `coflowd` was 1.6 ms, against 0.7 to 1.0 ms later, so those latency ratios say little.
 
 A goroutine for each handler is the usual design, and the simplest. But each reply then comes from another thread than the event loop's, and wakes it. The first two variants differ by one condition in `startHandler`.
-The price of running on a C thread is that `runtime.Goexit` in a handler ends the process. A deferred function cannot stop it.
+The price of running on a C thread is that `runtime.Goexit` in a handler [costs that thread](bugs/bug-u14-goexit-in-handler-ends-process.md).
 
 The first guess was that copies and allocation would dominate. The profile of the first row, embedded, had these parts of Go's extra 1.9 ms under `perf`:
 

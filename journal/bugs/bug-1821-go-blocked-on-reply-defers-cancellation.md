@@ -1,6 +1,6 @@
 # K1821: A blocked Go `OnReply` defers the cancellation of its gather
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,8 @@ Severity: other
 
 **Cause** One goroutine runs the callbacks and watches the context.
 
-**What remains** Watch the context in another. No fix has been tried.
+**Fix** A gather that has a callback watches its context in a second goroutine.
 
-**Tests** `tests/reproductions/clients/go_blocked_on_reply_defers_cancellation.py`, which is expected to fail.
+**Cost** One goroutine for each such gather.
+
+**Tests** `TestBlockedOnReplyDoesNotDeferTheCancellation`. Script: `clients/go_blocked_on_reply_defers_cancellation`.
