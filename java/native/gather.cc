@@ -1,4 +1,5 @@
 // The native methods and the callbacks of a gather's caller.
+#include <mutex>
 #include <utility>
 
 #include "coflow_Native.h"
@@ -26,7 +27,12 @@ struct GatherContext {
   RecordWriter batch;
   jint batch_result_count = 0;
   bool has_lost_result = false;
+  GatherContext* next_unreported = nullptr;
 };
+
+// The gathers that ended on a thread that the JVM refused to attach, as when its heap is full.
+std::mutex unreported_mutex;
+GatherContext* first_unreported = nullptr;
 
 // Fails the future with the pending exception, as when the Java heap has no room for a reply.
 void ReportPendingException(JNIEnv* env, const GatherContext& context, bool is_final) {
@@ -97,6 +103,11 @@ void ReportUpdate(void* opaque_context, coflow_error error, const coflow_gather_
   auto* context = static_cast<GatherContext*>(opaque_context);
   const bool is_final = error != COFLOW_OK || update->is_final;
   if (!is_final && !context->reports_every_update) return;
+  if (is_final && GetThreadEnvironment() == nullptr) {
+    const std::lock_guard lock(unreported_mutex);
+    context->next_unreported = std::exchange(first_unreported, context);
+    return;
+  }
   const std::unique_ptr<GatherContext> owner(is_final ? context : nullptr);
   CallGather(*context, is_final, [&](JNIEnv* env) {
     ThrowIfFailed(env, error);
@@ -184,6 +195,18 @@ jlong Java_coflow_Native_startGather(JNIEnv* env, jclass, jlong client, jbyteArr
     static_cast<void>(context.release());
     return ToAddress(handle);
   });
+}
+
+void Java_coflow_Native_failUnreportedGathers(JNIEnv*, jclass) {
+  std::unique_lock lock(unreported_mutex);
+  GatherContext* next = std::exchange(first_unreported, nullptr);
+  lock.unlock();
+  while (next != nullptr) {
+    const std::unique_ptr<GatherContext> context(std::exchange(next, next->next_unreported));
+    CallGather(*context, /*is_final=*/true, [](JNIEnv* env) {
+      ThrowError(env, COFLOW_ERROR_RESOURCE_EXHAUSTED, "the JVM is out of memory");
+    });
+  }
 }
 
 void Java_coflow_Native_cancelGather(JNIEnv* env, jclass, jlong gather) {

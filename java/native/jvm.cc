@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <csignal>
 #include <utility>
 
 #include "coflow_Native.h"
@@ -15,6 +16,7 @@ JavaVM* virtual_machine;
 Symbols symbols;
 // Its destructor runs after those of the thread's thread_local variables, which may need the JVM.
 pthread_key_t attachment_key;
+sigset_t java_signal_mask;
 thread_local UpcallScope::Kind upcall_kind = UpcallScope::Kind::kNone;
 
 void ResolveSymbols(JNIEnv* env) {
@@ -61,6 +63,8 @@ JNIEnv* GetThreadEnvironment() {
   void* attached = nullptr;
   if (virtual_machine->GetEnv(&attached, kJniVersion) == JNI_OK)
     return static_cast<JNIEnv*>(attached);
+  // The library's threads block signals, and a program that Java code starts would inherit that.
+  pthread_sigmask(SIG_SETMASK, &java_signal_mask, nullptr);
   char name[] = "coflow";
   JavaVMAttachArgs arguments{.version = kJniVersion, .name = name};
   if (virtual_machine->AttachCurrentThreadAsDaemon(&attached, &arguments) != JNI_OK) return nullptr;
@@ -128,6 +132,7 @@ using namespace coflow::jni;
 
 JNIEXPORT jint JNI_OnLoad(JavaVM* machine, void* /*reserved*/) {
   virtual_machine = machine;
+  pthread_sigmask(SIG_BLOCK, nullptr, &java_signal_mask);
   const auto detach_thread = [](void*) { virtual_machine->DetachCurrentThread(); };
   if (pthread_key_create(&attachment_key, detach_thread) != 0) return JNI_ERR;
   try {

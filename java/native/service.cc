@@ -77,6 +77,16 @@ void AnswerRequest(JNIEnv* env, jlong address, Preparation prepare) {
     coflow_fail_request(request, COFLOW_ERROR_INTERNAL, "cannot copy the answer");
 }
 
+coflow_error ReplyWithOwnedBytes(coflow_request* request, const void* data, size_t size,
+                                 coflow_release_callback release, void* owner) {
+  coflow_buffer* buffer = nullptr;
+  if (const coflow_error error = coflow_create_buffer(data, size, release, owner, &buffer))
+    return coflow_fail_request(request, error, coflow_get_error_message());
+  const coflow_error error = coflow_reply_with_buffer(request, buffer);
+  coflow_free_buffer(buffer);
+  return error;
+}
+
 // `fill` writes the `size` bytes of the reply.
 template <typename Fill>
 void ReplyWithCopy(JNIEnv* env, jlong request, jint size, Fill fill) {
@@ -94,12 +104,7 @@ void ReplyWithCopy(JNIEnv* env, jlong request, jint size, Fill fill) {
     ThrowIfPending(env);
     return [size, data = copy.release()](coflow_request* answered) {
       const auto delete_copy = [](void* bytes) { delete[] static_cast<jbyte*>(bytes); };
-      coflow_buffer* buffer = nullptr;
-      if (const coflow_error error = coflow_create_buffer(data, size, delete_copy, data, &buffer))
-        return coflow_fail_request(answered, error, coflow_get_error_message());
-      const coflow_error error = coflow_reply_with_buffer(answered, buffer);
-      coflow_free_buffer(buffer);
-      return error;
+      return ReplyWithOwnedBytes(answered, data, size, delete_copy, data);
     };
   });
 }
@@ -160,6 +165,10 @@ jboolean Java_coflow_Native_isRequestCancelled(JNIEnv*, jclass, jlong request) {
   return coflow_is_request_cancelled(ToPointer<coflow_request>(request)) != 0;
 }
 
+void Java_coflow_Native_freeWorkerIfCancelled(JNIEnv*, jclass, jlong request) {
+  coflow_free_worker_if_cancelled(ToPointer<coflow_request>(request));
+}
+
 void Java_coflow_Native_watchCancellation(JNIEnv* env, jclass, jlong address) {
   auto* request = ToPointer<coflow_request>(address);
   RunNativeCall(env, [&] {
@@ -185,10 +194,17 @@ void Java_coflow_Native_replyWithBuffer(JNIEnv* env, jclass, jlong request, jobj
   });
 }
 
-void Java_coflow_Native_replyWithSharedPayload(JNIEnv* env, jclass, jlong request, jlong payload) {
-  RunNativeCall(env, [&] {
-    ThrowIfFailed(env, coflow_reply_with_buffer(ToPointer<coflow_request>(request),
-                                                ToPointer<coflow_buffer>(payload)));
+// Only the replies keep a global reference, so one collection frees a buffer that none of them
+// uses.
+void Java_coflow_Native_replyWithSharedPayload(JNIEnv* env, jclass, jlong request, jobject buffer,
+                                               jint size) {
+  AnswerRequest(env, request, [&] {
+    const void* data = env->GetDirectBufferAddress(buffer);
+    jobject owner = size <= kMaxStackReplySize ? nullptr : CreateGlobalReference(env, buffer);
+    return [=](coflow_request* answered) {
+      if (owner == nullptr) return coflow_reply(answered, data, size);
+      return ReplyWithOwnedBytes(answered, data, size, DeleteGlobalReference, owner);
+    };
   });
 }
 
@@ -199,19 +215,4 @@ void Java_coflow_Native_failRequest(JNIEnv* env, jclass, jlong request, jint cod
       return coflow_fail_request(answered, code, text.Get());
     };
   });
-}
-
-jlong Java_coflow_Native_createSharedPayload(JNIEnv* env, jclass, jobject buffer) {
-  return RunNativeCall(env, [&] {
-    const void* data = env->GetDirectBufferAddress(buffer);
-    const jlong size = env->GetDirectBufferCapacity(buffer);
-    coflow_buffer* created = nullptr;
-    ThrowIfFailed(env, coflow_create_buffer(data, size, DeleteGlobalReference,
-                                            CreateGlobalReference(env, buffer), &created));
-    return ToAddress(created);
-  });
-}
-
-void Java_coflow_Native_releaseSharedPayload(JNIEnv*, jclass, jlong payload) {
-  coflow_free_buffer(ToPointer<coflow_buffer>(payload));
 }

@@ -1,6 +1,6 @@
 # K1811: A Java gather whose small replies fill the heap never completes
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,10 @@ Severity: hang
 
 **Cause** Failing the future needs memory, which the replies still occupy.
 
-**What remains** Drop the replies first. No fix has been tried.
+**Fix** A failed gather first drops the replies that it has collected. If the heap is still full, as when a consumer keeps the replies, the future takes a preallocated failure through a composed stage,
+which allocates nothing. A reserve was rejected: G1 needs a whole free region, which any thread could take.
+A thread of the library cannot attach to a JVM whose heap is full, which lost the final update too. The binding's watchdog thread now fails such a gather.
 
-**Tests** `tests/reproductions/clients/java_full_heap_leaves_future_incomplete.py`, which is expected to fail.
+**Cost** Two small objects for each gather.
+
+**Tests** Three tests of `MemoryLimitTest`, each of which hangs without the fix. Script: `clients/java_full_heap_leaves_future_incomplete`.

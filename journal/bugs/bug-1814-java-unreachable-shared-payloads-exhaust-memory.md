@@ -1,6 +1,6 @@
 # K1814: Unreachable `SharedPayload`s exhaust the JVM's direct memory
 
-Status: open
+Status: fixed
 Severity: crash
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,9 @@ Severity: crash
 
 **Cause** Freeing a payload takes two collections, and an allocation at the limit causes only one.
 
-**What remains** Allocate the bytes natively, or repeat the allocation after the cleaner has run. No fix has been tried.
+**Fix** Only a reply keeps a global reference to the buffer, so the payload needs no cleaner, and one collection frees it. Repeating the allocation was rejected:
+it stalls for 0.5 s at each limit, and other users of direct memory would still fail.
 
-**Tests** `tests/reproductions/clients/java_unreachable_shared_payloads_exhaust_memory.py`, which is expected to fail.
+**Cost** A global reference and three allocations for each reply. A payload of up to 8 KiB is copied instead. One above 8 MiB is now refused by `reply`, not by `copyOf`.
+
+**Tests** `MemoryLimitTest.oneCollectionFreesAnUnreachableSharedPayload`. Script: `clients/java_unreachable_shared_payloads_exhaust_memory`.

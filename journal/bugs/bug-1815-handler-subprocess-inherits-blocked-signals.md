@@ -1,6 +1,6 @@
 # K1815: Programs that Java and Go handlers start inherit blocked signals
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,7 @@ Severity: hang
 
 **Cause** Handlers run on threads that block every asynchronous signal.
 
-**What remains** Give those threads the mask of the thread that created the client. No fix has been tried.
+**Fix** A thread of the library takes the signal mask of Java's or Go's own threads before it first runs their code. Both runtimes handle signals on any thread.
+In C and C++ the threads still block signals, because a job may wait for one with `sigwait`. The manual says so, and `posix_spawn` can set the child's mask.
 
-**Tests** `tests/reproductions/clients/handler_subprocess_inherits_blocked_signals.py`, which is expected to fail.
+**Tests** `ServiceTest.childProcessOfAHandlerHasTheUsualSignalMask` and `TestChildProcessOfAHandlerHasTheUsualSignalMask`. Script: `clients/handler_subprocess_inherits_blocked_signals`.

@@ -1,6 +1,6 @@
 # K1816: `allOf(...).join()` in a Java callback deadlocks the client
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,11 @@ Severity: hang
 
 **Cause** Stages run on the I/O thread, and only the gather's own future detects a wait there.
 
-**What remains** Complete futures where the loop can pass to another thread. No fix has been tried.
+**Fix** The binding's watchdog thread looks at the running callbacks four times a second. While one has been waiting for 1 s, each gather of that client fails with an `IllegalStateException` at its deadline,
+so the wait throws. That also covers consumers, latches and locks. Before its deadline a gather is left alone, because the callback may be waiting for something else.
 
-**Tests** `tests/reproductions/clients/java_combined_future_deadlocks_callback.py`, which is expected to fail.
+`allOf` calls no method of its inputs, so it cannot be intercepted. Completing futures on a pool would cost two context switches for each nested gather, and would leave the consumers, which must not overlap.
+
+**Cost** One thread for each JVM, and an entry of a hash set for each gather. The client is stalled until the awaited gathers' deadline.
+
+**Tests** `GatherTest.callbackThatWaitsForCombinedGathersThrows`, which hangs without the fix. Script: `clients/java_combined_future_deadlocks_callback`.

@@ -1,6 +1,6 @@
 # K1822: A dropped Java request with a cancel callback is not collected
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients.
@@ -9,6 +9,6 @@ Severity: other
 
 **Cause** A static map holds the callback's wrapper, which refers to the request.
 
-**What remains** Refer only to the handle. No fix has been tried.
+**Fix** The request's handle runs the callbacks and reports their exceptions, so no wrapper refers to the request.
 
-**Tests** `tests/reproductions/clients/java_cancel_callback_pins_dropped_request.py`, which is expected to fail.
+**Tests** `ServiceTest.cancelCallbackDoesNotRetainADroppedRequest`. Script: `clients/java_cancel_callback_pins_dropped_request`.

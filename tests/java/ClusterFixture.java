@@ -13,6 +13,7 @@ import coflow.Request;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -87,6 +88,21 @@ abstract class ClusterFixture {
 
   static Throwable getFailure(Future<?> future) {
     return assertThrows(ExecutionException.class, future::get).getCause();
+  }
+
+  /** Runs the main method of {@code mainClass} in a new JVM, and returns its exit status. */
+  static int runJvm(String option, Class<?> mainClass, String... arguments) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), option,
+            "-XX:+UseG1GC", "-cp", System.getProperty("java.class.path"),
+            "-Djava.library.path=" + System.getProperty("java.library.path"), mainClass.getName());
+    builder.command().addAll(List.of(arguments));
+    Process process = builder.inheritIO().start();
+    try {
+      return process.waitFor();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   Reply gatherOneReply(GatherOptions options) throws Exception {

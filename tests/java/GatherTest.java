@@ -28,10 +28,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -235,6 +237,27 @@ class GatherTest extends ClusterFixture {
     assertInstanceOf(IllegalStateException.class,
         getFailure(
             caller.streamGather(createOptions(), reply -> caller.serve("other", request -> {}))));
+  }
+
+  @Test
+  void callbackThatWaitsForCombinedGathersThrows() throws Exception {
+    BlockingQueue<Request> requests = serveIntoQueue();
+    GatherOptions shortOptions =
+        new GatherOptions("absent").shards(new int[] {1}).timeout(Duration.ofMillis(100));
+    Consumer<Object> waitForGathers = ignored
+        -> CompletableFuture.allOf(caller.gather(shortOptions), caller.gather(shortOptions)).join();
+    var unaffected = caller.gather(createOptions());
+    Request unaffectedRequest = requests.take();
+
+    var stage = caller.gather(createOptions()).thenAccept(waitForGathers);
+    requests.take().reply(new byte[0]);
+    assertInstanceOf(IllegalStateException.class, getFailure(stage));
+    var stream = caller.streamGather(createOptions(), waitForGathers::accept);
+    requests.take().reply(new byte[0]);
+    assertInstanceOf(IllegalStateException.class, getFailure(stream));
+
+    unaffectedRequest.reply(new byte[0]);
+    assertTrue(unaffected.get().isComplete());
   }
 
   @Test

@@ -330,17 +330,8 @@ class LifetimeTest extends ClusterFixture {
 
   @Test
   void handlerMayExitWhileAShutdownHookCloses() throws Exception {
-    Process process = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(),
-        "-cp", System.getProperty("java.class.path"),
-        "-Djava.library.path=" + System.getProperty("java.library.path"), "LifetimeTest",
-        cluster.getSocketPath(1).toString())
-                          .inheritIO()
-                          .start();
-    try {
-      assertEquals(EXIT_STATUS, process.waitFor());
-    } finally {
-      process.destroyForcibly();
-    }
+    assertEquals(
+        EXIT_STATUS, runJvm("-Xmx64m", LifetimeTest.class, cluster.getSocketPath(1).toString()));
   }
 
   /** The process of the test above. */

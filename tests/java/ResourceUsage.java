@@ -24,7 +24,7 @@ record ResourceUsage(long heapKib, long nativeHeapKib, long mappingCount, long s
   }
 
   static ResourceUsage measure() throws IOException, JMException, InterruptedException {
-    // A cleaner releases a shared payload, and the next collection then frees its buffer.
+    // A cleaner answers a dropped request, and the next collection then frees its objects.
     for (int count = 0; count < 3; count++) {
       System.gc();
       Thread.sleep(100);

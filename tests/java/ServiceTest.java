@@ -12,6 +12,7 @@ import coflow.ErrorCode;
 import coflow.GatherOptions;
 import coflow.GatherResult;
 import coflow.Handler;
+import coflow.MissReason;
 import coflow.Reply;
 import coflow.ReplyTiming;
 import coflow.Request;
@@ -25,7 +26,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -144,6 +147,66 @@ class ServiceTest extends ClusterFixture {
 
     assertError(
         ErrorCode.INTERNAL, "dropped", future.get().getReplies().get(0).getError().orElseThrow());
+  }
+
+  @Test
+  void cancelCallbackDoesNotRetainADroppedRequest() throws Exception {
+    server.serve(SERVICE, request -> request.addCancelCallback(() -> {}));
+
+    var future = caller.gather(createOptions());
+    waitUntil(() -> {
+      System.gc();
+      return future.isDone();
+    });
+
+    assertError(
+        ErrorCode.INTERNAL, "dropped", future.get().getReplies().get(0).getError().orElseThrow());
+  }
+
+  /** The test keeps each request reachable, so no garbage collection can free the worker. */
+  @Test
+  void cancelledRequestFreesItsWorkerWithoutAnAnswer() throws Exception {
+    BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+    server.serve(SERVICE, new ServeOptions().concurrency(1), requests::add);
+    caller.gather(createOptions().timeout(Duration.ofSeconds(3)));
+    Request expired = requests.take();
+
+    var future = caller.gather(createOptions());
+    Request polled = requests.take();
+    assertTrue(expired.getRemainingTime().isNegative());
+    future.cancel(false);
+
+    future = caller.gather(createOptions());
+    assertNull(requests.poll(200, TimeUnit.MILLISECONDS));
+    waitUntil(polled::isCancelled);
+    Request notified = requests.take();
+    notified.addCancelCallback(() -> {});
+    future.cancel(false);
+
+    future = caller.gather(createOptions());
+    requests.take().reply(new byte[0]);
+    assertTrue(future.get().isComplete());
+    for (Request request : List.of(polled, notified)) {
+      assertFalse(request.getRemainingTime().isNegative());
+      CountDownLatch lateCallback = new CountDownLatch(1);
+      request.addCancelCallback(lateCallback::countDown);
+      lateCallback.await();
+      assertEquals(MissReason.CANCELLED,
+          server.gather(createOptions().parent(request)).get().getMissReason());
+    }
+  }
+
+  @Test
+  void childProcessOfAHandlerHasTheUsualSignalMask() throws Exception {
+    Callable<byte[]> readChildMask = ()
+        -> new ProcessBuilder("grep", "SigBlk", "/proc/self/status")
+               .start()
+               .getInputStream()
+               .readAllBytes();
+
+    Reply reply = gatherWithHandler(request -> request.reply(readChildMask.call()));
+
+    assertEquals(decode(ByteBuffer.wrap(readChildMask.call())), decode(reply.getPayload()));
   }
 
   @Test

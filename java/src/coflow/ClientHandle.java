@@ -17,6 +17,8 @@ final class ClientHandle {
   private final AtomicBoolean isCloseRequested = new AtomicBoolean();
   private final CompletableFuture<Void> freed = new CompletableFuture<>();
   private volatile boolean isShutDown;
+  // The last check of the Watchdog at which one of the client's callbacks was stalled.
+  long lastStallNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   ClientHandle(long address) {
     this.address = address;

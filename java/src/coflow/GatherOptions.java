@@ -152,6 +152,16 @@ public final class GatherOptions {
     return this;
   }
 
+  /** No earlier than the deadline of a gather that has started at {@code startNanos}. */
+  long computeDeadlineNanos(long startNanos) {
+    if (parent == null) {
+      return startNanos + timeoutNanos;
+    }
+    long remainingNanos = parent.getDeadlineNanos() - startNanos;
+    return startNanos
+        + (timeoutNanos == 0 ? remainingNanos : Math.min(timeoutNanos, remainingNanos));
+  }
+
   Request getParent() {
     return parent;
   }

@@ -13,6 +13,9 @@ final class Native {
 
   static {
     System.loadLibrary("coflow_jni");
+    // The first call of a native method allocates, and these must work with a full heap.
+    freeGather(0);
+    failUnreportedGathers();
   }
 
   private Native() {}
@@ -40,6 +43,8 @@ final class Native {
   static native long startGather(long client, byte[] options, long parent, RunningGather<?> gather,
       boolean isStreaming, boolean reportsEveryUpdate);
 
+  static native void failUnreportedGathers();
+
   static native void cancelGather(long gather);
 
   static native void freeGather(long gather);
@@ -59,9 +64,7 @@ final class Native {
 
   static native void watchCancellation(long request);
 
-  static native long createSharedPayload(ByteBuffer directBuffer);
-
-  static native void releaseSharedPayload(long payload);
+  static native void freeWorkerIfCancelled(long request);
 
   // These four answer and free the request, even if they throw.
 
@@ -69,7 +72,7 @@ final class Native {
 
   static native void replyWithBuffer(long request, ByteBuffer slice, int size);
 
-  static native void replyWithSharedPayload(long request, long payload);
+  static native void replyWithSharedPayload(long request, ByteBuffer directBuffer, int size);
 
   static native void failRequest(long request, int code, byte[] message);
 

@@ -10,11 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ExecutionException;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -117,7 +114,7 @@ public final class Request {
 
   /**
    * Whether an answer is useless, because the gather has ended, the client has lost its node, or
-   * the request has been answered.
+   * the request has been answered. Once it has returned true, the request holds no worker.
    */
   public boolean isCancelled() {
     return handle.isCancelled();
@@ -131,14 +128,8 @@ public final class Request {
    * request fails.
    */
   public void addCancelCallback(Runnable callback) {
-    requireNonNull("callback", callback);
-    handle.addCancelCallback(() -> {
-      try {
-        callback.run();
-      } catch (Throwable error) {
-        fail(error);
-      }
-    });
+    handle.addCancelCallback(requireNonNull("callback", callback));
+    Reference.reachabilityFence(this);
   }
 
   /** Answers with a copy of {@code reply}. */
@@ -166,8 +157,7 @@ public final class Request {
     requireNonNull("reply", reply);
     long address = takeAddress();
     if (address != 0) {
-      Native.replyWithSharedPayload(address, reply.getAddress());
-      Reference.reachabilityFence(reply);
+      Native.replyWithSharedPayload(address, reply.getDirectBuffer(), reply.getSize());
     }
   }
 
@@ -181,20 +171,14 @@ public final class Request {
 
   /** Answers with an error, which becomes the shard's result unless another replica replies. */
   public void fail(ErrorCode code, String message) {
-    String text = requireNonNull("message", message).replace('\0', '\uFFFD');
-    handle.fail(requireNonNull("code", code), text.getBytes(StandardCharsets.UTF_8));
+    handle.fail(code, message);
     Reference.reachabilityFence(this);
   }
 
   /** The same with the code of a {@link CoflowException}, or else {@link ErrorCode#INTERNAL}. */
   public void fail(Throwable error) {
-    boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
-    Throwable cause = isWrapper ? Objects.requireNonNullElse(error.getCause(), error) : error;
-    if (requireNonNull("error", cause) instanceof CoflowException exception) {
-      fail(exception.getCode(), Objects.toString(exception.getMessage(), ""));
-    } else {
-      fail(ErrorCode.INTERNAL, "the handler threw " + cause);
-    }
+    handle.fail(error);
+    Reference.reachabilityFence(this);
   }
 
   /** Passes the request's address to {@code function}, during which any thread may answer it. */
@@ -232,7 +216,7 @@ public final class Request {
     } finally {
       handle.clearInterrupt(); // An interrupt of this request must not reach the next one.
     }
-    handle.failWhenUnreachable(this);
+    handle.watchUntilAnswered(this);
   }
 
   /**

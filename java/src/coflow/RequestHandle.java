@@ -1,20 +1,28 @@
 package coflow;
 
+import static coflow.Conversions.requireNonNull;
+
 import java.lang.ref.Cleaner;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Owns a coflow_request until its answer. The monitor guards every field, and no native call that
  * holds it runs a callback or waits for one.
  */
-final class RequestHandle {
+final class RequestHandle implements Watchdog.Entry {
+  // A handler that has not answered this long after the deadline has probably dropped the request.
+  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final byte[] DROPPED_MESSAGE =
       "the handler dropped the request without an answer".getBytes(StandardCharsets.UTF_8);
   // By the address of each unanswered request that has a cancel callback.
@@ -34,6 +42,7 @@ final class RequestHandle {
   private CompletableFuture<Void> cancellation;
   private List<Runnable> cancelCallbacks; // Null until the first one is added.
   private Cleaner.Cleanable cleanable;
+  private volatile long deadlineNanos;
 
   RequestHandle(long address) {
     this.address = address;
@@ -55,6 +64,7 @@ final class RequestHandle {
     address = 0;
     if (cleanable != null) {
       cleanable.clean();
+      Watchdog.remove(this);
     }
     return taken;
   }
@@ -72,17 +82,66 @@ final class RequestHandle {
     }
   }
 
-  /** Fails the request if {@code owner} is garbage-collected before the answer. */
-  synchronized void failWhenUnreachable(Request owner) {
-    if (address != 0) {
-      cleanable = Native.CLEANER.register(owner, () -> fail(ErrorCode.INTERNAL, DROPPED_MESSAGE));
+  void fail(ErrorCode code, String message) {
+    String text = requireNonNull("message", message).replace('\0', '\uFFFD');
+    fail(requireNonNull("code", code), text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  void fail(Throwable error) {
+    boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
+    Throwable cause = isWrapper ? Objects.requireNonNullElse(error.getCause(), error) : error;
+    if (requireNonNull("error", cause) instanceof CoflowException exception) {
+      fail(exception.getCode(), Objects.toString(exception.getMessage(), ""));
+    } else {
+      fail(ErrorCode.INTERNAL, "the handler threw " + cause);
     }
   }
 
-  synchronized boolean isCancelled() {
-    return address == 0 || Native.isRequestCancelled(address);
+  /**
+   * Fails the request if {@code owner} is garbage-collected before the answer. A service whose
+   * workers are all held allocates nothing, so the worker must not wait for that collection.
+   */
+  synchronized void watchUntilAnswered(Request owner) {
+    if (address != 0) {
+      cleanable = Native.CLEANER.register(owner, () -> fail(ErrorCode.INTERNAL, DROPPED_MESSAGE));
+      deadlineNanos = owner.getDeadlineNanos();
+      Watchdog.add(this);
+    }
   }
 
+  @Override
+  public void check(long nowNanos) {
+    if (nowNanos - deadlineNanos >= ANSWER_TIMEOUT_NANOS) {
+      freeWorkerIfCancelled();
+      Watchdog.remove(this);
+    }
+  }
+
+  boolean isCancelled() {
+    synchronized (this) {
+      if (address == 0) {
+        return true;
+      }
+      if (!Native.isRequestCancelled(address)) {
+        return false;
+      }
+    }
+    freeWorkerIfCancelled(); // The handler may now return without an answer.
+    return true;
+  }
+
+  private void freeWorkerIfCancelled() {
+    long retained = retain();
+    if (retained != 0) {
+      try {
+        Native.freeWorkerIfCancelled(retained);
+      } finally {
+        Native.releaseRequest(retained);
+      }
+    }
+  }
+
+  /** The handle must not refer to its Request, because CANCELLATIONS keeps the handle reachable. */
   void addCancelCallback(Runnable callback) {
     long retained = 0;
     CompletableFuture<Void> future;
@@ -111,8 +170,15 @@ final class RequestHandle {
 
   private void runCancelCallbacks(CompletableFuture<Void> future) {
     synchronized (future) {
-      takeCancelCallbacks().forEach(Runnable::run);
+      for (Runnable callback : takeCancelCallbacks()) {
+        try {
+          callback.run();
+        } catch (Throwable error) {
+          fail(error);
+        }
+      }
     }
+    freeWorkerIfCancelled();
   }
 
   /** Waits for a running cancel callback, and then clears the current thread's interrupt. */

@@ -6,24 +6,35 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 
 /** Connects the callbacks of one gather to its future, and owns its coflow_gather_handle. */
-final class RunningGather<T> {
-  private final CompletableFuture<T> future = new CallbackSafeFuture<>();
-  private final boolean isStreaming;
+final class RunningGather<T> implements Watchdog.Entry {
+  // A callback that waits at this many consecutive checks is stalled.
+  private static final int STALL_CHECK_COUNT = 4;
+
+  private final GatherFuture<T> outcome = new GatherFuture<>();
+  private final CompletableFuture<T> future = outcome.get();
+  private final List<Reply> replies; // Null if the gather streams them.
   private final Consumer<Reply> onReply;
   private final Consumer<GatherUpdate> onUpdate;
   private final Function<GatherUpdate, T> createResult;
   // The monitor guards both. No native call that holds it runs a callback or waits for one.
   private long handle;
   private boolean hasEnded;
+  // For the Watchdog. A concurrent notice can overlap a reply, so each has its own thread.
+  private ClientHandle client;
+  private long deadlineNanos;
+  private volatile Thread replyThread;
+  private volatile Thread updateThread;
+  private int waitingCheckCount;
 
-  private RunningGather(boolean isStreaming, Consumer<Reply> onReply,
+  private RunningGather(List<Reply> replies, Consumer<Reply> onReply,
       Consumer<GatherUpdate> onUpdate, Function<GatherUpdate, T> createResult) {
-    this.isStreaming = isStreaming;
+    this.replies = replies;
     this.onReply = onReply;
     this.onUpdate = onUpdate;
     this.createResult = createResult;
@@ -31,34 +42,70 @@ final class RunningGather<T> {
 
   static RunningGather<GatherResult> createCollecting() {
     List<Reply> replies = new ArrayList<>();
-    return new RunningGather<>(false, replies::add, null, last -> new GatherResult(last, replies));
+    return new RunningGather<>(
+        replies, replies::add, null, last -> new GatherResult(last, replies));
   }
 
   /** {@code onUpdate} may be null. */
   static RunningGather<GatherUpdate> createStreaming(
       Consumer<Reply> onReply, Consumer<GatherUpdate> onUpdate) {
-    return new RunningGather<>(true, requireNonNull("onReply", onReply), onUpdate, last -> last);
+    return new RunningGather<>(null, requireNonNull("onReply", onReply), onUpdate, last -> last);
   }
 
-  CompletableFuture<T> start(ClientHandle client, GatherOptions options) {
+  CompletableFuture<T> start(ClientHandle owner, GatherOptions options) {
     Request parent = requireNonNull("options", options).getParent();
+    client = owner;
+    deadlineNanos = options.computeDeadlineNanos(System.nanoTime());
+    // Whatever completes the future early, such as cancel or orTimeout, ends the gather.
+    future.whenComplete((result, error) -> cancel());
+    boolean hasStarted = false;
     try {
+      Watchdog.add(this);
       byte[] encoded = options.encode();
-      LongUnaryOperator startWithParent =
-          parentAddress -> startNative(client, encoded, parentAddress);
+      LongUnaryOperator startWithParent = parentAddress -> startNative(encoded, parentAddress);
       setHandle(
           parent == null ? startWithParent.applyAsLong(0) : parent.callAsParent(startWithParent));
-      // Whatever completes the future early, such as cancel or orTimeout, ends the gather.
-      future.whenComplete((result, error) -> cancel());
+      hasStarted = true;
     } catch (CoflowException error) {
       future.completeExceptionally(error);
+    } finally {
+      if (!hasStarted) {
+        Watchdog.remove(this);
+      }
     }
     return future;
   }
 
-  private long startNative(ClientHandle client, byte[] options, long parent) {
+  private long startNative(byte[] options, long parent) {
     return client.call(address
-        -> Native.startGather(address, options, parent, this, isStreaming, onUpdate != null));
+        -> Native.startGather(address, options, parent, this, replies == null, onUpdate != null));
+  }
+
+  /**
+   * A stalled callback may be waiting for this gather in a way that CallbackSafeFuture cannot see,
+   * as with allOf. The gather fails only after its deadline, when it can no longer be complete.
+   */
+  @Override
+  public void check(long nowNanos) {
+    waitingCheckCount =
+        isWaiting(replyThread) || isWaiting(updateThread) ? waitingCheckCount + 1 : 0;
+    if (waitingCheckCount >= STALL_CHECK_COUNT) {
+      client.lastStallNanos = nowNanos;
+    }
+    boolean isClientStalled = nowNanos - client.lastStallNanos < 2 * Watchdog.INTERVAL_NANOS;
+    if (isClientStalled && nowNanos - deadlineNanos >= 0 && !future.isDone()) {
+      // The future's own stages may wait too, which the common pool tolerates.
+      ForkJoinPool.commonPool().execute(
+          ()
+              -> outcome.fail(new IllegalStateException(
+                  "a callback has blocked the client beyond this gather's deadline; "
+                  + "wait on another thread, as with thenApplyAsync")));
+    }
+  }
+
+  private static boolean isWaiting(Thread thread) {
+    Thread.State state = thread == null ? null : thread.getState();
+    return state == Thread.State.WAITING || state == Thread.State.BLOCKED;
   }
 
   /** The gather can end before the call that starts it has returned. */
@@ -66,6 +113,8 @@ final class RunningGather<T> {
     handle = newHandle;
     if (hasEnded) {
       freeHandle();
+    } else if (future.isDone()) {
+      cancel();
     }
   }
 
@@ -88,33 +137,59 @@ final class RunningGather<T> {
     try {
       callback.accept(value);
     } catch (Throwable error) {
-      future.completeExceptionally(error);
+      fail(error);
     }
+  }
+
+  private void fail(Throwable error) {
+    if (replies != null && !future.isDone()) {
+      replies.clear(); // They may fill the heap.
+    }
+    outcome.fail(error);
   }
 
   // The native library calls the remaining methods.
 
   private void handleReplies(int replyCount, ByteBuffer buffer, byte[] separatePayload) {
-    RecordReader record = new RecordReader(buffer, separatePayload);
-    for (int index = 0; index < replyCount; index++) {
-      runCallback(onReply, new Reply(record));
+    replyThread = Thread.currentThread();
+    try {
+      RecordReader record = new RecordReader(buffer, separatePayload);
+      for (int index = 0; index < replyCount; index++) {
+        runCallback(onReply, new Reply(record));
+      }
+    } finally {
+      replyThread = null;
     }
   }
 
   private void handleUpdate(GatherUpdate update, boolean isFinal) {
-    if (isFinal) {
-      freeHandle();
-    }
-    runCallback(onUpdate, update);
-    if (isFinal) {
-      future.complete(createResult.apply(update));
+    updateThread = Thread.currentThread();
+    try {
+      if (isFinal) {
+        freeHandle();
+      }
+      runCallback(onUpdate, update);
+      if (isFinal) {
+        future.complete(createResult.apply(update));
+        Watchdog.remove(this);
+      }
+    } finally {
+      updateThread = null;
     }
   }
 
   private void handleError(Throwable error, boolean isFinal) {
-    if (isFinal) {
-      freeHandle();
+    updateThread = Thread.currentThread();
+    try {
+      if (isFinal) {
+        freeHandle();
+      }
+      fail(error);
+    } finally {
+      updateThread = null;
+      if (isFinal) {
+        Watchdog.remove(this);
+      }
     }
-    future.completeExceptionally(error);
   }
 }

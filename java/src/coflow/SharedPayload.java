@@ -7,14 +7,10 @@ import java.nio.ByteBuffer;
  * a copy. It suits a large reply in a cache. The garbage collector frees it.
  */
 public final class SharedPayload {
-  private final long address;
-  private final int size;
+  private final ByteBuffer directBuffer;
 
   private SharedPayload(ByteBuffer directBuffer) {
-    long created = Native.createSharedPayload(directBuffer);
-    Native.CLEANER.register(this, () -> Native.releaseSharedPayload(created));
-    address = created;
-    size = directBuffer.capacity();
+    this.directBuffer = directBuffer;
   }
 
   /** Copies the remaining bytes of {@code bytes}, whose position stays unchanged. */
@@ -25,11 +21,10 @@ public final class SharedPayload {
   }
 
   public int getSize() {
-    return size;
+    return directBuffer.capacity();
   }
 
-  /** The address is valid while this object is reachable. */
-  long getAddress() {
-    return address;
+  ByteBuffer getDirectBuffer() {
+    return directBuffer;
   }
 }
