@@ -1,6 +1,6 @@
 # K2112: A Dask filter by a transform uses the rows that an earlier filter has removed
 
-Status: open
+Status: fixed
 Severity: wrong answer (regression)
 
 **Found by** the independent, model-run test of the clients, versions and connectors.
@@ -11,4 +11,8 @@ Severity: wrong answer (regression)
 **Cause.** Dask's `Filter._simplify_up` combines two filters, and evaluates the second predicate on the unfiltered frame, unless it has a reduction. It does not count a `GroupByApply` as one.
 The fix of K2020 gave the transform its input's divisions, which removed the error that hid this. A filter by a group-by's `cumsum` has the same defect, also with P2P.
 
-**Tests.** Script: `connectors/dask_filter_by_transform_ignores_earlier_filter`.
+**Fix.** In a query with coflow, a filter moves below another step only if its predicate is row-wise (`_row_order.py`).
+
+**Cost.** A filter by an aggregate of its own frame stays where the program has put it.
+
+**Tests.** `test_filters_and_assignments_of_transforms_keep_the_rows_and_their_order`. Script: `connectors/dask_filter_by_transform_ignores_earlier_filter`.

@@ -1,6 +1,6 @@
 # K2113: Assigning a Dask transform reorders the rows, so the next shift takes wrong ones
 
-Status: open
+Status: fixed
 Severity: wrong answer (regression)
 
 **Found by** the independent, model-run test of the clients, versions and connectors.
@@ -11,4 +11,7 @@ unknown divisions, such as the result of `sort_values`. A later `bfill` or `cums
 **Cause.** With unknown divisions, `AssignAlign` and `FilterAlign` shuffle both operands by their index, although the transform has its input's partitions since the fix of K2020. The frame leaves that shuffle in the order of the labels' hashes.
 The fix of K2061 then takes that order for the input's.
 
-**Tests.** Script: `connectors/dask_assigned_transform_reorders_rows`, also with `--query filter`.
+**Fix.** A transform, a shift, a fill and a cumulative aggregate of a group-by count as co-aligned with their input, so neither operand is shuffled. That is decided when the query is built, since
+Dask later gives each operand its own projection of the input, and their common source no longer shows.
+
+**Tests.** `test_filters_and_assignments_of_transforms_keep_the_rows_and_their_order`. Script: `connectors/dask_assigned_transform_reorders_rows`, also with `--query filter`.

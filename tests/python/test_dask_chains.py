@@ -586,3 +586,60 @@ def test_persisted_apply_with_repeated_labels_combines_only_with_its_own_rows() 
         assert (sums - (sums * 1).persist()).compute().tolist() == [0] * ROW_COUNT
         with pytest.raises(ValueError, match="duplicate index labels"):
             (frame.value - sums).compute()
+
+
+def filter_twice(frame: Any, predicate: Any) -> Any:
+    valid = frame[frame.value % 2 == 0]
+    return valid[predicate(valid.value, valid.groupby("key").value)]
+
+
+def shift_after(frame: Any) -> Any:
+    return frame.assign(previous=frame.groupby("key").value.shift())
+
+
+def assign_gaps(frame: Any) -> Any:
+    return frame.assign(value=frame.value.where(frame.value % 3 != 0))
+
+
+def fill_gaps(frame: Any) -> Any:
+    return frame.assign(value=frame.groupby("key").value.ffill())
+
+
+TRANSFORM_QUERIES = {
+    "maximum": lambda rows: filter_twice(rows, lambda x, groups: x == groups.transform("max")),
+    "shift": lambda rows: filter_twice(rows, lambda x, groups: x - groups.shift() > 10),
+    "cumsum": lambda rows: filter_twice(rows, lambda x, groups: groups.cumsum() < 60),
+    "fill": lambda rows: shift_after(fill_gaps(assign_gaps(rows))),
+    "filter": lambda rows: shift_after(
+        rows[rows.value > rows.groupby("key").value.transform("min")]
+    ),
+    "assigned cumsum": lambda rows: shift_after(
+        rows.assign(value=rows.groupby("key").value.cumsum())
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore:`meta` is not specified")
+@pytest.mark.parametrize("name", TRANSFORM_QUERIES)
+@pytest.mark.usefixtures("dask_client")
+def test_filters_and_assignments_of_transforms_keep_the_rows_and_their_order(name: str) -> None:
+    """K2112 and K2113."""
+    query = TRANSFORM_QUERIES[name]
+    events = create_events()[["key", "value"]]
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(events, 4)
+        inputs = [frame, frame.reset_index(drop=True), frame.sort_values("value")]
+        results = [query(rows).compute() for rows in inputs]
+    for actual, rows in zip(results, [events, events, events.sort_values("value")], strict=True):
+        pandas.testing.assert_frame_equal(
+            actual.reset_index(drop=True), query(rows).reset_index(drop=True)
+        )
+
+
+@pytest.mark.filterwarnings("ignore:`meta` is not specified")
+@pytest.mark.usefixtures("dask_client")
+def test_assigned_transform_can_be_computed_after_its_configuration_has_ended() -> None:
+    events = assign_gaps(create_events()[["key", "value"]])
+    with coflow.dask.configure_shuffles():
+        frame = shift_after(fill_gaps(dask.dataframe.from_pandas(events, 4).clear_divisions()))
+    pandas.testing.assert_frame_equal(frame.compute(), shift_after(fill_gaps(events)))

@@ -181,7 +181,7 @@ class RestoreDivisions(Expr):
         return RestoreDivisions(Partitions(self.frame, parent.partitions), parent.divisions)
 
 
-def _keeps_rows(group_by: Any) -> bool:
+def keeps_rows(group_by: Any) -> bool:
     """A median is a subclass of a shift, and a shift by `freq` changes the index."""
     is_shift = type(group_by) is GroupByShift and group_by.operand("kwargs").get("freq") is None
     return is_shift or isinstance(group_by, GroupByTransform)
@@ -239,7 +239,7 @@ def register_transform(uses_coflow: Callable[[Any], bool]) -> None:
     find_builtin_claims = GroupByApply.unique_partition_mapping_columns_from_shuffle.func
 
     def is_aligned(group_by: Any) -> bool:
-        return _keeps_rows(group_by) and uses_coflow(group_by)
+        return keeps_rows(group_by) and uses_coflow(group_by)
 
     def find_claims(group_by: Any) -> Any:
         has_input_partitions = is_aligned(group_by) or isinstance(group_by, AlignedApply)
