@@ -1,0 +1,16 @@
+# K2102: With a lost lead, a receiver's restart makes `Send` and `Read` wait beyond the deadline
+
+Status: open
+Severity: hang
+
+**Found by** the independent, model-run test of the core. Release 0.7.0 behaves alike, but did not promise the limit.
+
+**Symptom** The changelog says that a `Send` without a result fails within 10 s of its deadline. The lead of a bulk coflow is down, and a receiver's daemon restarts 1 s before the deadline.
+With a timeout of 20 s, the `Send` and the `Read` end 23 s after the deadline, and with 30 s after 33 s. Without the restart, they need 4 s.
+
+**Cause** The new `CoflowView` takes its creation plus the whole timeout for the deadline, and reports the silent lead only after that. Until then its Receipts
+renew `SentFlow::progress_time`, for up to `host_loss_timeout` after the sender's own expiry. That limits the `Send`'s delay; the `Read`'s grows with the timeout.
+
+**What remains** No fix has been tried.
+
+**Tests** `history/restarted_receiver_prolongs_send`.
