@@ -11,7 +11,7 @@ Severity: wrong answer (regression)
 **Cause.** Dask's `Filter._simplify_up` combines two filters, and evaluates the second predicate on the unfiltered frame, unless it has a reduction. It does not count a `GroupByApply` as one.
 The fix of K2020 gave the transform its input's divisions, which removed the error that hid this. A filter by a group-by's `cumsum` has the same defect, also with P2P.
 
-**Fix.** In a query with coflow, a filter moves below another step only if its predicate is row-wise (`_row_order.py`).
+**Fix.** In a query with coflow, a filter moves below another step only if its predicate is row-wise (`_planner.py`).
 
 **Cost.** A filter by an aggregate of its own frame stays where the program has put it.
 

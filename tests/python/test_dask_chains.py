@@ -643,3 +643,30 @@ def test_assigned_transform_can_be_computed_after_its_configuration_has_ended() 
     with coflow.dask.configure_shuffles():
         frame = shift_after(fill_gaps(dask.dataframe.from_pandas(events, 4).clear_divisions()))
     pandas.testing.assert_frame_equal(frame.compute(), shift_after(fill_gaps(events)))
+
+
+@pytest.mark.parametrize("persists", [False, True])
+@pytest.mark.usefixtures("dask_client")
+def test_column_of_a_frame_that_is_combined_with_its_transform(persists: bool) -> None:
+    """K2114."""
+
+    def list_columns(table: Any, means: Any) -> list[Any]:
+        combinations = [
+            table - means,
+            table.sub(means),
+            table.fillna(means),
+            table.where(table > means, means),
+            table.mask(table > means, means),
+        ]
+        return [rows.value for rows in combinations] + [rows[["value"]] for rows in combinations]
+
+    events = assign_gaps(create_events()).astype("float64")
+    columns = ["group", "value"]
+    expected_means = events.groupby("key")[columns].transform("mean")
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(events, 2)
+        means = frame.groupby("key")[columns].transform("mean", meta=expected_means[:0])
+        means = means.persist() if persists else means
+        results = [rows.compute() for rows in list_columns(frame[columns], means)]
+    for actual, expected in zip(results, list_columns(events[columns], expected_means)):
+        pandas.testing.assert_frame_equal(pandas.DataFrame(actual), pandas.DataFrame(expected))

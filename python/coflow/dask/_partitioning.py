@@ -16,7 +16,7 @@ from dask.dataframe.dask_expr._reductions import ApplyConcatApply
 from dask.dataframe.dask_expr._shuffle import ShuffleBase
 
 from coflow.dask._group_layout import register_group_layout
-from coflow.dask._row_order import register_row_order
+from coflow.dask._planner import register_planner_checks
 from coflow.dask._transform import register_transform
 
 _Claim = tuple[Any, ...]
@@ -155,4 +155,4 @@ def register_partitioning_checks(is_selected: Callable[[str | None], bool]) -> N
     )
     register_transform(uses_coflow)
     register_group_layout(uses_coflow)
-    register_row_order(uses_coflow)
+    register_planner_checks(uses_coflow)

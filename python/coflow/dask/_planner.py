@@ -1,4 +1,4 @@
-"""Keeps Dask's planner from changing the rows, or their order, that a group-by's transform sees."""
+"""Keeps Dask's planner from separating a group-by's transform from its input's rows and columns."""
 
 from collections.abc import Callable
 from typing import Any
@@ -43,7 +43,7 @@ def _is_row_wise(predicate: Any, frame: Any) -> bool:
     return True
 
 
-def register_row_order(uses_coflow: Callable[[Any], bool]) -> None:
+def register_planner_checks(uses_coflow: Callable[[Any], bool]) -> None:
     are_builtin_co_aligned = _expr.are_co_aligned
     check_builtin_dependents = _expr._check_dependents_are_predicates
 
@@ -64,6 +64,26 @@ def register_row_order(uses_coflow: Callable[[Any], bool]) -> None:
             return False
         return _is_row_wise(parent, frame) or not uses_coflow(parent)
 
+    # Dask projects only the first operand, and then combines a series with a frame.
+    def restrict_projection(node_class: Any) -> None:
+        simplify_builtin = node_class._simplify_up
+
+        def simplify(node: Any, parent: Any, dependents: Any) -> Any:
+            frame_count = sum(operand.ndim == 2 for operand in node.dependencies())
+            if isinstance(parent, _expr.Projection) and frame_count > 1 and uses_coflow(node):
+                return None
+            return simplify_builtin(node, parent, dependents)
+
+        node_class._simplify_up = simplify
+
+    for node_class in (
+        MaybeAlignPartitions,
+        _expr.Fillna,
+        _expr.Mask,
+        _expr.MethodOperator,
+        _expr.Where,
+    ):
+        restrict_projection(node_class)
     for module in (_concat, _expr, _groupby, _indexing, _merge):
         module.are_co_aligned = are_co_aligned
     _expr._check_dependents_are_predicates = check_dependents
