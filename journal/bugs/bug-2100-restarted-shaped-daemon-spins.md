@@ -1,6 +1,6 @@
 # K2100: A daemon with shaping can spin after a restart under traffic
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the core. It is a regression of the second socket, so no release has it.
@@ -11,6 +11,6 @@ With the gathers of three peers on a busy machine, 3 of 143 restarts left a data
 **Cause** `UdpSocket::Configure` binds the query socket before it attaches the port's filter, and meanwhile the kernel distributes datagrams by their hash.
 `UdpLink::Attach` adds that socket to the level-triggered epoll set, but `ShapedLink::Receive` never reads it.
 
-**What remains** No fix has been tried.
+**Fix** The shaped link reads that socket when it is readable. The filter cannot come first, because the kernel accepts it only once a second socket shares the port.
 
-**Tests** `gather/restarted_shaped_daemon_spins`, which failed within 1 to 8 restarts in three runs.
+**Tests** `ShapedLinkTest.ReadsADatagramThatReachedTheQuerySocket`. Script: `gather/restarted_shaped_daemon_spins`.

@@ -49,8 +49,10 @@ void ShapedLink::Receive(Time now, Time end_time, std::span<const epoll_event> e
                       datagram.plaintext, release);
     }
   };
-  if (!link_->HasOwnEvent(events) && now < ingress_.GetTimeout()) return;
-  const bool is_drained = link_->ReceiveInline(end_time, /*reads_query_socket=*/false, submit);
+  if (!link_->HasOwnEvent(events) && !link_->HasUndelivered() && now < ingress_.GetTimeout())
+    return;
+  const bool is_drained =
+      link_->ReceiveInline(end_time, link_->HasQuerySocketEvent(events), submit);
   if (is_drained) ingress_.Advance(now, release);
   link_->SetSocketWatched(!is_drained || ingress_.GetTimeout() == kNever);
 }

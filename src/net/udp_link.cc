@@ -128,6 +128,12 @@ bool UdpLink::NeedsThread(const LoadMeter& load, Time now) {
   return saturation_.IsSaturated(now);
 }
 
+bool UdpLink::HasQuerySocketEvent(std::span<const epoll_event> events) const {
+  return std::ranges::any_of(events, [this](const epoll_event& event) {
+    return event.data.u64 == first_token_ + kQueryTokenOffset;
+  });
+}
+
 void UdpLink::Dispatch(const ReceivedDatagram& datagram, Handler handler) {
   source_address_ = datagram.source;
   if (datagram.verified_reply != nullptr) {
@@ -195,12 +201,8 @@ void UdpLink::Receive(Time now, Time end_time, std::span<const epoll_event> even
   if (is_partitioned_ || (threads_ && threads_->NeedsDelivery()))
     return ReceiveFromThreads(end_time, dispatch);
   const LoadMeter& load = receiver_.GetLoad();
-  const bool is_query_socket_readable =
-      std::ranges::any_of(events, [this](const epoll_event& event) {
-        return event.data.u64 == first_token_ + kQueryTokenOffset;
-      });
   // A loop that is being preempted falls behind without using a whole core.
-  const bool is_behind = !ReceiveInline(end_time, is_query_socket_readable, dispatch) &&
+  const bool is_behind = !ReceiveInline(end_time, HasQuerySocketEvent(events), dispatch) &&
                          undrained_count_ >= kMaxReceiveDatagramCount && load.IsSustained(now) &&
                          !load.HasLargeMessages();
   if (io_thread_count_ > 0 && (is_behind || NeedsThread(load, now)) && StartThreads()) {

@@ -41,6 +41,10 @@ class UdpLink final : public Link {
   // For the shaped link, which holds datagrams between these steps.
 
   [[nodiscard]] bool HasOwnEvent(std::span<const epoll_event> events) const;
+  [[nodiscard]] bool HasQuerySocketEvent(std::span<const epoll_event> events) const;
+  [[nodiscard]] bool HasUndelivered() const {
+    return receiver_.HasDeferredMessages() || (threads_ && threads_->HasUndelivered());
+  }
   // Reads a bounded number of datagrams on the calling thread. Returns true if none is left.
   bool ReceiveInline(Time end_time, bool reads_query_socket, Handler handler);
   // Calls `handler` with `datagram` as the datagram being handled.
@@ -58,9 +62,6 @@ class UdpLink final : public Link {
     SocketAddress current;
   };
 
-  [[nodiscard]] bool HasUndelivered() const {
-    return receiver_.HasDeferredMessages() || (threads_ && threads_->HasUndelivered());
-  }
   [[nodiscard]] bool IsMember(HostId peer) const {
     return peer < addresses_.size() && addresses_[peer].configured;
   }

@@ -1,4 +1,7 @@
 // The shaped link over real sockets. Rates are tested in virtual time, in port_test.cc.
+#include <linux/filter.h>
+#include <sys/socket.h>
+
 #include <thread>
 
 #include "base/queues.h"
@@ -35,6 +38,27 @@ TEST(ShapedLinkTest, IngressPortOrdersByTheDscpOnTheWireAndDropsTheTail) {
   receiver.clock_offset = 1h;
   EXPECT_THAT(receiver.TakeSequences(3), ElementsAre(3, 2, 1));
   EXPECT_EQ(receiver.link->Flush(Clock::now()), kNever);
+}
+
+// K2100. Until a starting link has attached its filter, the kernel can choose any of its sockets.
+TEST(ShapedLinkTest, ReadsADatagramThatReachedTheQuerySocket) {
+  TestHost sender(0);
+  TestHost receiver(1, {.shaping = ShapingOptions{}});
+  sender.AddPeer(receiver);
+  sock_filter select_query_socket = BPF_STMT(BPF_RET | BPF_K, 1);
+  const sock_fprog program{.len = 1, .filter = &select_query_socket};
+  // The filter belongs to the port, so any of its sockets can replace it.
+  const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const int is_enabled = 1;
+  const SocketAddress address = receiver.link->GetBoundAddress();
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_REUSEPORT, &is_enabled, sizeof is_enabled), 0);
+  ASSERT_EQ(bind(descriptor, address.GetSockaddr(), address.GetSize()), 0);
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+            0);
+  close(descriptor);
+  sender.Commit({1, 0}, 7);
+  sender.link->Flush(Clock::now());
+  EXPECT_THAT(receiver.TakeSequences(1), ElementsAre(7));
 }
 
 TEST(ShapedLinkTest, EgressPortOrdersByQueueAndDropsTheTail) {
