@@ -1,6 +1,6 @@
 # K2103: Beside a few queries, a bulk coflow with `finish_late` nearly stops at its deadline
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the core, in three runs of a mixed load. Release 0.7.0 has it too.
@@ -12,6 +12,9 @@ At that rate, the default of 1 h passes 2.5 GB. Dask's shuffles use `finish_late
 **Cause** A missed coflow has `ServiceClass::kScavenger`, which `PortPlanner::ComputeRequiredBulkShare` omits. `BulkThrottle` halves its share at each long delay, whoever has caused it.
 So all late coflows of a port together fall toward `min_bulk_share`, which is 1/4096 of the link.
 
-**What remains** No fix has been tried. A late coflow could keep the rate that its timeout needed, or get the one that ends it within `copy_retention`.
+**Fix** Such coflows keep the rate that their timeouts needed, up to 1/64 of the port in all, which passes 70 GB in the default `copy_retention` at 10 Gbps. Without that limit, one impossible timeout would
+end the throttle. The rate that ends a coflow within `copy_retention` would make a shuffle that is a second late take 45 minutes.
 
-**Tests** `gather/late_bulk_starves_beside_queries`.
+**Cost** Queries share the CPU with that much late bulk.
+
+**Tests** `BulkThrottleTest.LateBulkKeepsAShareBesideStalls`. Script: `gather/late_bulk_starves_beside_queries`.

@@ -77,6 +77,23 @@ TEST_F(BulkThrottleTest, BulkKeepsTheRateOfItsDeadlineWhileStallsTakeMuchOfTheQu
   EXPECT_GT(RunBulkBesideStalls(0, 100ms), 4s);
 }
 
+// K2103. It takes 41 s at the rate that the stalls leave.
+TEST_F(BulkThrottleTest, LateBulkKeepsAShareBesideStalls) {
+  const Time start = cluster->GetTime();
+  RunQueries([&] { return cluster->GetTime() >= start + 1s; });
+  GetHost(1).Pause();
+  const Coflow bulk =
+      Launch(0, {.timeout = 2s, .finish_late = true, .flows = MakeFanIn(0, 1, 1)}, kBulkSize / 4);
+  int call_count = 0;
+  RunQueries([&] {
+    if (cluster->GetTime() >= start + 4s) GetHost(1).Resume();
+    if (call_count++ % 2 == 0) StallHost(0, 100ms);
+    return bulk.watch->is_finished || cluster->GetTime() >= start + 40s;
+  });
+  EXPECT_EQ(GetStatuses(bulk.watch).back(), Status::kMissed);
+  EXPECT_LT(cluster->GetTime() - start, 25s);
+}
+
 TEST_F(BulkThrottleTest, BulkIgnoresStallsThatAreShortForTheQueriesSlack) {
   EXPECT_LT(RunBulkBesideStalls(0, 40ms), 3s);
 }

@@ -207,10 +207,13 @@ void PortPlanner::PlanIfDue() {
 
 double PortPlanner::ComputeRequiredBulkShare() const {
   double share = 0;
+  double late_share = 0;
   for (const PortJob& job : jobs_) {
     if (job.has_guaranteed_share) share += job.remaining_work / kPortTuning.repair_time;
-    if (!IsBulk(*job.spec) || job.has_guaranteed_share ||
-        job.service_class == ServiceClass::kScavenger) {
+    if (!IsBulk(*job.spec) || job.has_guaranteed_share) continue;
+    if (job.service_class == ServiceClass::kScavenger) {
+      const std::chrono::duration<double> time = job.spec->timeout * kPortTuning.bulk_finish_share;
+      if (job.spec->finish_late) late_share += job.total_work * sustained_share_ / time;
       continue;
     }
     const std::chrono::duration<double> time_left =
@@ -219,7 +222,9 @@ double PortPlanner::ComputeRequiredBulkShare() const {
     share += job.remaining_work * sustained_share_ /
              std::max<std::chrono::duration<double>>(time_left, job.spec->timeout / 100);
   }
-  return share;
+  // A coflow can be late because its timeout was impossible, and must not then take the queries'
+  // CPU.
+  return share + std::min(late_share, kPortTuning.initial_bulk_share);
 }
 
 std::vector<CoflowId> PortPlanner::ListCompetitors(const PortJob& job) const {
