@@ -1,6 +1,6 @@
 # K1950: The receivers of a demoted shuffle flood a silent or slow sender
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the simulator's test of control traffic.
@@ -9,6 +9,14 @@ Severity: hang
 
 **Cause** P3 needs a demotion within 200 ms of a heal, so that frame ignores the [backoff](../probe-intervals.md). A receiver cannot know that others tell the same sender.
 
-**What remains** The lead alone could tell the listed senders at that interval, while the receivers back off. That needs a capability bit, and a rule for a lost lead. It has not been tried.
+**Fix** A host whose demotion is unacknowledged after 250 ms passes it to a proxy, and backs off. The proxy is the first host that responds in the hash order of the destination,
+so all hosts choose the same one, whatever their coflow. They renew the request every 2 s, or 8 ms for each host, and resume their own interval if the proxy restarts or does not respond.
+In the simulator the sender is offered 143 packets a second instead of 2,000.
 
-**Tests** `ControlTrafficTest.DemotedShuffleSparesAPausedSender`, which is expected to fail.
+**Rejected without being built** The lead as the only teller does not know unlisted senders, and leaves K1973. Relying on the senders' registration at the lead needs an urgent
+registration, which would flood a dead lead.
+
+**Cost** One frame and one capability. Hosts of 0.7.0 neither ask a proxy nor are one. If a proxy dies for good just before the destination's outage ends, the demotion waits for the next
+renewal or background Ping; P3 counts only from the last failure's end.
+
+**Tests** `DemotionProxyTest`.

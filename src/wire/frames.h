@@ -23,6 +23,6 @@ using Frame = std::variant<
     WitnessPageFrame, WitnessNoticeFrame, CopyLossFrame, HandlerOverrunFrame, CopyHandoverFrame,
     CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame, LegacyCopiesFrame,
     ShutdownFrame, CopyTombstonesFrame, OutlierFrame, PortProbeFrame, RecordFrame,
-    DirectoryDigestFrame, RecordQueryFrame, RecordPageFrame, SurplusNoticeFrame>;
+    DirectoryDigestFrame, RecordQueryFrame, RecordPageFrame, SurplusNoticeFrame, StatusProxyFrame>;
 
 }  // namespace coflow

@@ -25,6 +25,7 @@ enum class Capability : uint8_t {
   kSurplusCopies,    // SurplusNoticeFrame, and CopyHandoverFrame::is_surplus_query.
   kVersionFinality,  // A lead lets a reply overrule those whose version is not final.
   kListedSenders,    // See SolicitsOffers.
+  kStatusProxy,      // StatusProxyFrame.
 };
 
 constexpr uint64_t GetCapabilityBit(Capability capability) {
@@ -36,7 +37,7 @@ inline constexpr uint64_t kOwnCapabilities =
     GetCapabilityBit(Capability::kSourcePorts) | GetCapabilityBit(Capability::kManyMoves) |
     GetCapabilityBit(Capability::kCoalescing) | GetCapabilityBit(Capability::kDirectory) |
     GetCapabilityBit(Capability::kSurplusCopies) | GetCapabilityBit(Capability::kVersionFinality) |
-    GetCapabilityBit(Capability::kListedSenders);
+    GetCapabilityBit(Capability::kListedSenders) | GetCapabilityBit(Capability::kStatusProxy);
 
 // Asks for a Pong: to verify an incarnation, or to measure the path.
 struct PingFrame {

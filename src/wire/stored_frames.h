@@ -211,6 +211,20 @@ struct StatusFrame {
   }
 };
 
+// Asks the destination to announce a demotion to `host`, which has not acknowledged it. Repeated
+// every few seconds, and echoed with `is_ack`. See StatusAnnouncer.
+struct StatusProxyFrame {
+  CoflowKey key = 0;
+  Outcome outcome;
+  HostId host = 0;
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, outcome, host, is_ack);
+  }
+};
+
 // Echoes a StatusFrame. A receiver acknowledges a success only once it has committed it.
 struct StatusAckFrame {
   CoflowKey key = 0;

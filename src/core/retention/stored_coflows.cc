@@ -252,6 +252,7 @@ void StoredCoflows::HandleFrame(HostId peer, const WithdrawFrame& frame) {
 void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   facts_.GetWitnessGroup().HandleIncarnation(peer, has_restarted);
   witness_.HandleIncarnation(peer, has_restarted);
+  if (has_restarted) announcer_.HandleRestart(peer);
   lead_.HandleRestart(peer);
   follower_.HandleRestart(peer);
   repairer_.CheckHolder(peer);

@@ -46,6 +46,9 @@ class StoredCoflows {
     announcer_.HandleAck(peer, frame);
     lead_.HandleAck(peer, frame);
   }
+  void HandleFrame(HostId peer, const StatusProxyFrame& frame) {
+    announcer_.HandleProxyFrame(peer, frame);
+  }
   void HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
     const Holding* holding = inventory_.FindHolding(frame.key);
     AnswerLeadFactQuery(witness_, log_, transmitter_, peer, frame,

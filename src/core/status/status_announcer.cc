@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "core/hash_order.h"
 #include "core/replication/log_writer.h"
 #include "core/replication/witness_search.h"
 #include "core/status/timing.h"
@@ -10,6 +11,8 @@ namespace coflow {
 namespace {
 
 constexpr Duration kSweepInterval = 5s;
+// A healthy host has acknowledged a demotion by then, and so has a proxy the request.
+constexpr Duration kProxyTimeout = 250ms;
 
 }  // namespace
 
@@ -22,8 +25,9 @@ void StatusAnnouncer::AnnounceStatus(HostId host, StatusFrame frame, const Sched
       schedule.ack_delay + 2 * transmitter_.GetRtt().GetRetransmissionTimeout();
   if (!is_new && !frame.time_left && announcement.frame.outcome.Covers(frame.outcome)) {
     // As a receiver, this host can know better than as the lead that the status is urgent.
-    if (schedule.urgency.end > announcement.retry.GetUrgency().end)
-      announcement.retry.AwaitAnswer(host, timeout, schedule.urgency);
+    if (schedule.urgency.end <= announcement.urgency.end) return;
+    announcement.urgency = schedule.urgency;
+    if (!announcement.delegation) StartRetries(id, announcement, timeout);
     return;
   }
   frame.needs_ack = true;
@@ -31,8 +35,97 @@ void StatusAnnouncer::AnnounceStatus(HostId host, StatusFrame frame, const Sched
   if (!frame.flow_count) frame.flow_count = announcement.frame.flow_count;
   announcement.frame = frame;
   sweep_timer_.SetIfEarlier(services_.now + kSweepInterval);
-  announcement.retry.AwaitAnswer(host, timeout, schedule.urgency);
+  announcement.urgency = schedule.urgency;
+  StartRetries(id, announcement, timeout);
   transmitter_.Post(host, frame, schedule.send_delay);
+}
+
+void StatusAnnouncer::StartRetries(Id id, Announcement& announcement, Duration timeout) {
+  const Urgency urgency = announcement.urgency;
+  const Outcome& outcome = announcement.frame.outcome;
+  announcement.retry.AwaitAnswer(id.second, timeout, urgency);
+  announcement.delegation.reset();
+  if (!urgency.has_demotion || !outcome.HasLowPriority() || outcome.IsSuccess() ||
+      urgency.end <= services_.now + kBulkTimeout || id.second == services_.options.host) {
+    return;
+  }
+  announcement.delegation = std::make_unique<Delegation>(*this, id);
+  announcement.delegation->timer.Set(services_.now + kProxyTimeout);
+}
+
+Duration StatusAnnouncer::GetProxyRenewalInterval() const {
+  return std::max<Duration>(2s, peers_.GetFleetInterval());
+}
+
+// A proxy can pass the announcement on only to an earlier host, so the requests form no cycle.
+std::optional<HostId> StatusAnnouncer::ChooseProxy(HostId host,
+                                                   std::optional<HostId> failed_proxy) const {
+  const size_t failed_distance = GetHashDistance(host, failed_proxy.value_or(host));
+  std::optional<HostId> proxy;
+  HashOrder(*services_.options.membership, host).VisitHosts(1, [&](HostId candidate) {
+    if (candidate == services_.options.host) return false;
+    if (GetHashDistance(host, candidate) > failed_distance && !peers_.IsUnreachable(candidate) &&
+        !peers_.HasShutDown(candidate) &&
+        peers_.HasCapability(candidate, Capability::kStatusProxy)) {
+      proxy = candidate;
+    }
+    return !proxy;
+  });
+  return proxy;
+}
+
+void StatusAnnouncer::RequestProxy(Id id) {
+  const auto [key, host] = id;
+  Announcement& announcement = announcements_.at(id);
+  Delegation& delegation = *announcement.delegation;
+  const Duration renewal_interval = GetProxyRenewalInterval();
+  if (services_.now >= announcement.urgency.end || announcement.removal_time != kNever) {
+    delegation.proxy.reset();
+  } else if (!std::exchange(delegation.is_acknowledged, false)) {
+    if (announcement.retry.GetUrgency().end < announcement.urgency.end)
+      announcement.retry.AwaitAnswer(host, 0s, announcement.urgency);
+    delegation.proxy = ChooseProxy(host, delegation.proxy);
+  }
+  if (!delegation.proxy) return delegation.timer.Set(services_.now + renewal_interval);
+  delegation.timeout = std::clamp(2 * delegation.timeout, kProxyTimeout, renewal_interval);
+  delegation.timer.Set(services_.now + delegation.timeout);
+  transmitter_.Post(*delegation.proxy, StatusProxyFrame{key, announcement.frame.outcome, host},
+                    kLazyDelay);
+}
+
+void StatusAnnouncer::HandleProxyFrame(HostId peer, const StatusProxyFrame& frame) {
+  const Duration renewal_interval = GetProxyRenewalInterval();
+  if (!frame.is_ack) {
+    if (!services_.options.membership->Contains(frame.host)) return;
+    // The end is rounded, because each change of it postpones the next retry.
+    const Duration lease = 2 * renewal_interval;
+    const Time end(lease * (services_.now.time_since_epoch() / lease + 2));
+    AnnounceStatus(frame.host, {frame.key, frame.outcome},
+                   {.send_delay = kPacedDelay, .urgency = GetDemotionUrgency(end), .expiry = end});
+    return transmitter_.Post(
+        peer, StatusProxyFrame{frame.key, frame.outcome, frame.host, /*is_ack=*/true}, kPacedDelay);
+  }
+  const auto found = announcements_.find({frame.key, frame.host});
+  if (found == announcements_.end()) return;
+  Announcement& announcement = found->second;
+  Delegation* delegation = announcement.delegation.get();
+  if (delegation == nullptr || delegation->proxy != peer ||
+      !frame.outcome.Covers(announcement.frame.outcome)) {
+    return;
+  }
+  delegation->is_acknowledged = true;
+  delegation->timeout = {};
+  delegation->timer.Set(services_.now + services_.AddJitter(renewal_interval));
+  // This host still needs its own acknowledgement, and the lead's frame has further fields.
+  if (announcement.retry.GetUrgency().has_demotion)
+    announcement.retry.AwaitAnswer(frame.host, kProxyTimeout, Urgency::kBackground);
+}
+
+void StatusAnnouncer::HandleRestart(HostId peer) {
+  for (auto& [id, announcement] : announcements_) {
+    if (announcement.delegation && announcement.delegation->proxy == peer)
+      StartRetries(id, announcement, 0s);
+  }
 }
 
 void StatusAnnouncer::HandleTimeout(Id id) {
