@@ -1,6 +1,6 @@
 # K1861: After `setuid`, dead hosts block an embedded node's sends to live ones
 
-Status: open
+Status: fixed
 Severity: failed queries
 
 **Found by** the independent, model-run test of field conditions.
@@ -9,6 +9,8 @@ Severity: failed queries
 
 **Cause** Datagrams that wait for ARP fill the send buffer, and a new socket cannot bind the port under another uid.
 
-**What remains** Bind spare sockets at the start. No fix has been tried.
+**Fix** A node that starts as root binds 32 spare sockets, and uses them in turn once it cannot open another. With the smallest usual buffer, they hold the ARP queues of about 60 dead hosts.
 
-**Tests** `tests/reproductions/field/setuid_lets_dead_hosts_block_sends.py`, which is expected to fail.
+**Cost** 32 descriptors, for `coflowd` too if it runs as root. A job that changes its uid without being root has no spare sockets.
+
+**Tests** `UdpLinkTest.FullSendSocketIsReplacedAfterSetuid`, and `tests/reproductions/field/setuid_lets_dead_hosts_block_sends.py`.

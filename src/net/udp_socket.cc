@@ -62,6 +62,8 @@ int SocketCalls::SetOption(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof value);
 }
 
+uid_t SocketCalls::GetUserId() { return geteuid(); }
+
 Result<std::unique_ptr<UdpSocket>> UdpSocket::Open(const LinkOptions& options,
                                                    size_t partition_count) {
   std::unique_ptr<UdpSocket> socket(new UdpSocket(options));
@@ -76,7 +78,8 @@ UdpSocket::UdpSocket(const LinkOptions& options)
       log_warning_(options.log_warning) {}
 
 UdpSocket::~UdpSocket() {
-  for (const auto sockets : {std::span<BoundSocket>(send_sockets_), std::span(receive_sockets_)}) {
+  for (const auto sockets : {std::span<BoundSocket>(send_sockets_), std::span(spare_sockets_),
+                             std::span(receive_sockets_)}) {
     for (BoundSocket& socket : sockets) {
       socket.fork_guard.Reset();
       if (socket.descriptor >= 0) close(socket.descriptor);
@@ -162,30 +165,52 @@ Result<> UdpSocket::Configure(const LinkOptions& options, size_t partition_count
   // The kernel accepts a program only once a second socket has formed the port's group.
   if (result) result = SetPartitioned(false);
   if (!result) return result;
+  if (calls_.GetUserId() == 0) OpenSpareSockets();
   receive_capacity_ = ComputeReceiveCapacity(ReadReceiveBufferSize(), options.mtu);
   supports_segmentation_ = calls_.SetOption(GetSendDescriptor(0), SOL_UDP, UDP_SEGMENT, 0) == 0;
   return {};
 }
 
-Result<> UdpSocket::ReplaceSendSocket(uint8_t port_index) {
-  BoundSocket& socket = send_sockets_[port_index];
+Result<int> UdpSocket::OpenSendSocket(uint16_t port) const {
   // PMTUDISC_PROBE sets DF and ignores the path MTU learned from ICMP, which is unauthenticated.
   // RECVERR makes a send fail if the qdisc drops it. It also queues ICMP errors, which are never
   // read, so the receive buffer is as small as possible.
   // With SO_REUSEPORT, the kernel could choose an ephemeral port that another socket has.
-  return OpenSocket(socket.port, {{SOL_SOCKET, SO_REUSEPORT, socket.port != 0},
-                                  {SOL_SOCKET, SO_SNDBUF, buffer_bytes_},
-                                  {SOL_SOCKET, SO_RCVBUF, 0},
-                                  {IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE},
-                                  {IPPROTO_IP, IP_RECVERR, 1},
-                                  {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE},
-                                  {IPPROTO_IPV6, IPV6_RECVERR, 1}})
-      .map([&](int descriptor) {
-        if (socket.port == 0) socket.port = SharePort(descriptor);
-        socket.fork_guard = ForkGuard(descriptor);
-        if (socket.descriptor >= 0) close(socket.descriptor);
-        socket.descriptor = descriptor;
-      });
+  return OpenSocket(port, {{SOL_SOCKET, SO_REUSEPORT, port != 0},
+                           {SOL_SOCKET, SO_SNDBUF, buffer_bytes_},
+                           {SOL_SOCKET, SO_RCVBUF, 0},
+                           {IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE},
+                           {IPPROTO_IP, IP_RECVERR, 1},
+                           {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE},
+                           {IPPROTO_IPV6, IPV6_RECVERR, 1}});
+}
+
+// Only one user's sockets can share a port, so after setuid no further one can be bound.
+void UdpSocket::OpenSpareSockets() {
+  // The kernel queues up to half of a default send buffer for each dead neighbour.
+  constexpr size_t kSpareSocketCount = 32;
+  const uint16_t port = address_.GetPort();
+  while (spare_sockets_.size() < kSpareSocketCount) {
+    const Result<int> descriptor = OpenSendSocket(port);
+    if (!descriptor) return;
+    spare_sockets_.push_back({*descriptor, port, ForkGuard(*descriptor)});
+  }
+}
+
+Result<> UdpSocket::ReplaceSendSocket(uint8_t port_index) {
+  BoundSocket& socket = send_sockets_[port_index];
+  const Result<int> descriptor = OpenSendSocket(socket.port);
+  if (!descriptor) {
+    if (port_index != 0 || spare_sockets_.empty()) return tl::unexpected(descriptor.error());
+    std::swap(socket, spare_sockets_.front());
+    std::ranges::rotate(spare_sockets_, spare_sockets_.begin() + 1);
+    return {};
+  }
+  if (socket.port == 0) socket.port = SharePort(*descriptor);
+  socket.fork_guard = ForkGuard(*descriptor);
+  if (socket.descriptor >= 0) close(socket.descriptor);
+  socket.descriptor = *descriptor;
+  return {};
 }
 
 // The kernel caps the request at the sysctl, then doubles it for its bookkeeping; see socket(7).

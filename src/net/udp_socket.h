@@ -28,6 +28,7 @@ struct SocketCalls {
   virtual int SendMessages(int descriptor, mmsghdr* messages, unsigned count);
   virtual int ReceiveMessages(int descriptor, mmsghdr* messages, unsigned count);
   virtual int SetOption(int descriptor, int level, int name, int value);
+  virtual uid_t GetUserId();
 };
 
 // A counter that one thread at a time increments, and that any thread reads.
@@ -64,8 +65,8 @@ class UdpSocket {
     const BoundSocket& socket = send_sockets_[port_index];
     return socket.descriptor >= 0 || ReplaceSendSocket(port_index) ? socket.descriptor : -1;
   }
-  // The kernel still sends what the old socket has queued. After a failure the old one stays in
-  // use.
+  // The kernel still sends what the old socket has queued. If no new one can be opened, a spare
+  // one takes its turn, or else the old one stays in use.
   Result<> ReplaceSendSocket(uint8_t port_index);
   [[nodiscard]] SocketCalls& GetCalls() const { return calls_; }
   [[nodiscard]] bool SupportsSegmentation() const { return supports_segmentation_; }
@@ -95,6 +96,8 @@ class UdpSocket {
   explicit UdpSocket(const LinkOptions& options);
   Result<> Configure(const LinkOptions& options, size_t partition_count);
   Result<> AddReceiveSocket();
+  [[nodiscard]] Result<int> OpenSendSocket(uint16_t port) const;
+  void OpenSpareSockets();
   [[nodiscard]] tl::unexpected<Error> MakeSocketError(std::string_view action) const;
   // Returns a descriptor that is bound to `port` of address_.
   [[nodiscard]] Result<int> OpenSocket(uint16_t port, std::initializer_list<Option> options) const;
@@ -105,6 +108,7 @@ class UdpSocket {
   // Their indexes are those that the kernel gives them among the sockets of the port.
   std::vector<BoundSocket> receive_sockets_;
   std::array<BoundSocket, kSourcePortCount> send_sockets_;
+  std::vector<BoundSocket> spare_sockets_;  // Of the node's own port, least recently used first.
   SocketAddress address_;
   int buffer_bytes_;
   std::optional<uint8_t> query_dscp_;  // Absent if the query socket is unused.

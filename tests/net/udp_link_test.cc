@@ -44,10 +44,13 @@ struct FaultyCalls : SocketCalls {
   }
 
   int SetOption(int descriptor, int level, int name, int value) override {
+    if (level == SOL_SOCKET && name == SO_REUSEPORT && !can_share_port) return -1;
     if (level == SOL_UDP && !has_offloads) return -1;
     if (level == SOL_SOCKET && name == SO_RCVBUF) value = std::min(value, rmem_max);
     return SocketCalls::SetOption(descriptor, level, name, value);
   }
+
+  uid_t GetUserId() override { return 0; }
 
   std::function<int(const msghdr&)> get_error = [](const msghdr&) { return 0; };
   int last_descriptor = -1;
@@ -55,6 +58,7 @@ struct FaultyCalls : SocketCalls {
   int segmented_count = 0;
   int rmem_max = INT32_MAX;
   bool has_offloads = true;
+  bool can_share_port = true;
 };
 
 class UdpLinkTest : public ::testing::Test {
@@ -283,6 +287,19 @@ TEST_F(UdpLinkTest, FullSendSocketIsReplacedOnTheSamePort) {
     other.AddPeer(sender);
     other.SendSequence(0, 1);
     EXPECT_EQ(sender.TakeSequences(1), MakeSequence(1));
+  }
+}
+
+// K1861
+TEST_F(UdpLinkTest, FullSendSocketIsReplacedAfterSetuid) {
+  calls.can_share_port = false;
+  receiver.on_datagram = [&](const ReceivedDatagram& datagram) {
+    EXPECT_EQ(datagram.source, sender.link->GetBoundAddress());
+  };
+  for (int round = 0; round < 100; ++round) {
+    calls.full_descriptor = calls.last_descriptor;
+    sender.SendSequence(1, 3);
+    ASSERT_EQ(receiver.TakeSequences(3), MakeSequence(3));
   }
 }
 
