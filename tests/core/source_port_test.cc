@@ -72,6 +72,21 @@ TEST_P(FailedPathTest, PartialLossIsLeft) {
   for (const HostId host : {0, 1}) EXPECT_EQ(last_ports[host] != 0, HasFailed(host));
 }
 
+// K2080
+TEST_P(FailedPathTest, PartialLossIsLeftAfterTestsThatFoundNoBetterPort) {
+  FailPorts({0, 1, 2, 3, 4, 5, 6, 7}, 0.15);
+  for (const Time end = cluster->GetTime() + 5s; cluster->GetTime() < end;)
+    ExpectComplete(1s, 100'000);
+  const std::array<uint8_t, 2> lossy_ports = last_ports;
+  SetLosses([&](HostId source, uint8_t port_index) {
+    return HasFailed(source) && port_index == lossy_ports[source] ? 0.15 : 0;
+  });
+  for (const Time end = cluster->GetTime() + 10s; cluster->GetTime() < end;)
+    ExpectComplete(1s, 100'000);
+  for (const HostId host : {0, 1})
+    EXPECT_EQ(last_ports[host] != lossy_ports[host], HasFailed(host));
+}
+
 TEST_P(FailedPathTest, EitherHostCanRestart) {
   FailPorts({0});
   for (const HostId host : {0, 1}) {

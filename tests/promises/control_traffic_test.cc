@@ -2,7 +2,6 @@
 // host's delay. See journal/probe-intervals.md.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -140,10 +139,13 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Large, SlowHostTrafficTest,
                          testing::Combine(testing::Values<size_t>(2000),
                                           testing::ValuesIn(kSlownesses)));
 
-TEST_F(ControlTrafficTest, SharedNetworkReturnsToIdleAfterAShuffle) {
+// The parameter is the length of the network's queue in packets.
+class SharedNetworkTest : public ControlTrafficTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(SharedNetworkTest, ReturnsToIdleAfterAShuffle) {
   StartFleet(64);
   cluster->RunFor(1s);
-  cluster->GetFabric().SetSharedQueue({ListHosts(), 3500, 700});
+  cluster->GetFabric().SetSharedQueue({ListHosts(), 3500, GetParam()});
   CoflowOptions options{.timeout = 20s};
   for (const HostId sender : ListHosts()) {
     for (const HostId receiver : ListHosts()) {
@@ -157,6 +159,9 @@ TEST_F(ControlTrafficTest, SharedNetworkReturnsToIdleAfterAShuffle) {
   EXPECT_LT(MeasurePacketRate(10s, std::nullopt), 3500 * 3 / 4);
   for (const HostId host : {0, 2, 3}) EXPECT_TRUE(CanStore(host));
 }
+
+// K1975: a queue of 50 packets or fewer delays no Pong enough to show.
+INSTANTIATE_TEST_SUITE_P(QueueLengths, SharedNetworkTest, testing::Values(700, 50, 10));
 
 TEST_F(ControlTrafficTest, LinkReturnsToIdleAfterAPartition) {
   StartFleet(80);
@@ -195,20 +200,88 @@ TEST_F(ControlTrafficTest, DemotionArrivesWithin200MillisecondsAfterCongestion) 
   EXPECT_LT(coflow.sends[0]->times.back() - heal_time, 200ms);
 }
 
-// K1950, which is open. Every receiver repeats the demotion at the interval that P3 needs.
-TEST_F(ControlTrafficTest, DemotedShuffleSparesAPausedSender) {
-  StartFleet(60);
-  CoflowOptions options{.timeout = 600s};
-  for (const HostId host : ListHosts()) {
-    if (host != kSlowHost) options.flows.push_back({host, host, kSlowHost});
+class DemotionProxyTest : public ControlTrafficTest {
+ protected:
+  // The slow host is cut off while it sends to every other one, and the coflow is cancelled.
+  Coflow CancelFanOut() {
+    StartFleet(60);
+    CoflowOptions options{.timeout = 600s};
+    for (const HostId host : ListHosts()) {
+      if (host != kSlowHost) options.flows.push_back({host, host, kSlowHost});
+    }
+    Coflow coflow = Launch(0, std::move(options), 4 << 20);
+    cluster->RunFor(10ms);
+    cluster->GetFabric().Partition({kSlowHost});
+    Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+    cluster->RunFor(5s);
+    return coflow;
   }
-  const Coflow coflow = Launch(0, std::move(options), 4 << 20);
-  cluster->RunFor(10ms);
-  GetHost(kSlowHost).Pause();
-  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  // The host that sends the slow host the most datagrams.
+  HostId FindProxy() {
+    std::vector<size_t> counts(ListHosts().size());
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      counts[datagram.source] += datagram.destination == kSlowHost;
+      return true;
+    });
+    cluster->RunFor(2s);
+    cluster->GetFabric().SetFilter(nullptr);
+    return std::ranges::max_element(counts) - counts.begin();
+  }
+  // The slow host's own Pings would bring the retries of all receivers forward.
+  void ExpectDemotionAfterHeal(const Coflow& coflow) {
+    ASSERT_FALSE(coflow.sends.back()->is_finished);
+    cluster->GetFabric().HealPartitions();
+    const Time heal_time = cluster->GetTime();
+    bool has_heard = false;
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      has_heard |= datagram.destination == kSlowHost && HasFrame<StatusFrame>(datagram);
+      return has_heard || datagram.source != kSlowHost || HasFrame<PongFrame>(datagram);
+    });
+    EXPECT_EQ(GetError(coflow.sends.back()), ErrorCode::kMissed);
+    EXPECT_LT(coflow.sends.back()->times.back() - heal_time, 200ms);
+    cluster->GetFabric().SetFilter(nullptr);
+  }
+};
+
+// K1950
+TEST_F(DemotionProxyTest, ReceiversSpareASilentSender) {
+  const Coflow coflow = CancelFanOut();
+  EXPECT_LE(MeasurePacketRate(5s), kMaxPacketRate);
+  ExpectDemotionAfterHeal(coflow);
+}
+
+TEST_F(DemotionProxyTest, ADeadProxyIsReplaced) {
+  const Coflow coflow = CancelFanOut();
+  const HostId proxy = FindProxy();
+  GetHost(proxy).Pause();
   cluster->RunFor(5s);
-  const double packet_rate = MeasurePacketRate(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packet_rate, kMaxPacketRate), "packet_rate");
+  EXPECT_NE(FindProxy(), proxy);
+  EXPECT_LE(MeasurePacketRate(5s), kMaxPacketRate);
+  ExpectDemotionAfterHeal(coflow);
+}
+
+TEST_F(DemotionProxyTest, TheRestartOfAProxyDelaysNoDemotion) {
+  const Coflow coflow = CancelFanOut();
+  Restart(FindProxy());
+  cluster->RunFor(150ms);
+  EXPECT_GT(MeasurePacketRate(100ms), kMaxPacketRate);
+  cluster->RunFor(5s);
+  EXPECT_LE(MeasurePacketRate(5s), kMaxPacketRate);
+  ExpectDemotionAfterHeal(coflow);
+}
+
+// K1973
+TEST_F(DemotionProxyTest, LeadsSpareASilentReceiver) {
+  StartFleet(40);
+  cluster->RunFor(1s);
+  GetHost(kSlowHost).Pause();
+  for (const HostId lead : ListHosts()) {
+    if (lead == kSlowHost) continue;
+    const Coflow coflow = Launch(lead, {.timeout = 3600s, .flows = {{0, kSlowHost, lead}}}, 1000);
+    Finish(GetHost(lead).Submit(CancelRequest{coflow.spec}));
+  }
+  cluster->RunFor(10s);
+  EXPECT_LE(MeasurePacketRate(5s), kMaxPacketRate);
 }
 
 // K1970

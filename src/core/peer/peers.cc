@@ -95,6 +95,9 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
     if (entry.window.Accept(services_.now, origin.sequence + index) && is_late)
       HandleSequenceGap(origin.peer, -1);
   }
+  datagram_count_ += origin.datagram_count;
+  loss_meter_.AddDatagram(services_.now, skipped_count,
+                          std::exchange(entry.had_gap, skipped_count > 0));
   if (services_.now > std::exchange(entry.last_datagram_time, services_.now) + kMinOutageTime)
     retry_limiter_.HandleReturn(origin.peer);
   if (entry.has_failed_disk) {
@@ -369,7 +372,8 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
     entry.last_pong_time = services_.now;
     entry.last_pong_delay = services_.now - services_.socket_delay - frame.ping_time;
     entry.queue.AddSample(services_.now, frame.ping_time,
-                          std::max(kMaxPathRtt, 2 * services_.options.initial_rtt));
+                          std::max(kMaxPathRtt, 2 * services_.options.initial_rtt),
+                          loss_meter_.IsCongested(services_.now));
     RecordQueueDelay(entry.queue.GetDelay(services_.now));
     port_selector_.NotePong(origin.peer);
     // A Ping from another source port says nothing about this host's address.

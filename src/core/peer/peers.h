@@ -14,6 +14,7 @@
 
 #include "base/host_id_hash.h"
 #include "core/peer/handshake_pacer.h"
+#include "core/peer/loss_meter.h"
 #include "core/peer/path_mtu_prober.h"
 #include "core/peer/peer_clock.h"
 #include "core/peer/queue_meter.h"
@@ -164,6 +165,7 @@ class Peers final : private HandshakePacer::Delegate {
   }
   // Whether `peer` has sent a datagram after `time`, or after a recent Ping of ProbePeer.
   [[nodiscard]] bool IsResponsive(HostId peer, Time time);
+  [[nodiscard]] uint64_t GetReceivedDatagramCount() const { return datagram_count_; }
   // The datagrams of all peers that later ones have passed, and that have not arrived since. They
   // are lost or wait in a lower queue, however slow their senders are.
   [[nodiscard]] int64_t GetMissingCount() const { return missing_count_; }
@@ -206,6 +208,7 @@ class Peers final : private HandshakePacer::Delegate {
     Time last_datagram_time;
     bool has_failed_disk = false;
     bool has_shut_down = false;
+    bool had_gap = false;  // Before the last datagram.
     uint64_t capabilities = 0;
     PeerClock clock;
     std::optional<uint64_t> continuity_id;  // From the last Pong.
@@ -263,6 +266,8 @@ class Peers final : private HandshakePacer::Delegate {
   Transmitter& transmitter_;
   IncarnationCallback on_incarnation_;
   absl::flat_hash_map<HostId, Peer, HostIdHash> peers_;
+  uint64_t datagram_count_ = 0;
+  LossMeter loss_meter_;
   std::deque<HeldDatagram> held_datagrams_;
   std::deque<HeldDatagram> accepted_datagrams_;
   absl::flat_hash_map<HostId, Time> duplicate_report_times_;

@@ -9,11 +9,11 @@ constexpr Duration kMaxUnconfirmedDelay = 100ms;
 
 }  // namespace
 
-void QueueMeter::AddSample(Time now, Time ping_time, Duration max_path_rtt) {
+void QueueMeter::AddSample(Time now, Time ping_time, Duration max_path_rtt, bool is_congested) {
   const Duration rtt = now - ping_time;
   const Duration target_rtt = std::min(rtt, max_path_rtt);
   path_rtt_ = target_rtt <= path_rtt_ ? target_rtt : path_rtt_ + (target_rtt - path_rtt_) / 8;
-  const Duration delay = rtt - path_rtt_;
+  const Duration delay = std::max(rtt - path_rtt_, is_congested ? kMaxUnconfirmedDelay : 0s);
   if (delay < kMinDelay || GetDelay(now) == 0s) {
     ping_interval_ = {};
   } else if (ping_time < sample_time_) {

@@ -14,8 +14,8 @@ class QueueMeter {
   static constexpr int kDelaysPerInterval = 16;
 
   // The Ping of `ping_time` was answered at `now`. A lasting round trip of up to `max_path_rtt` is
-  // taken for a longer path.
-  void AddSample(Time now, Time ping_time, Duration max_path_rtt);
+  // taken for a longer path. `is_congested`: losses show a queue that is too short for a delay.
+  void AddSample(Time now, Time ping_time, Duration max_path_rtt, bool is_congested = false);
   // How long the last Pong has waited in a queue; 0 if it has not, or is outdated.
   [[nodiscard]] Duration GetDelay(Time now) const;
   // The least time between two Pings. It is zero unless the queue has lasted for two round trips,

@@ -28,10 +28,13 @@ constexpr int kMaxUnansweredRoundCount = 5;
 constexpr Duration kMinTestInterval = 250ms;
 constexpr Duration kMaxTestInterval = 4s;
 // The rounds that a host starts with all peers together. A test that finds a better port shows that
-// paths have failed, and pays for several more.
+// paths have failed, and pays for several more. Other traffic pays for a small share of probes.
 constexpr double kMaxRoundTokenCount = 128;
 constexpr Duration kRoundTokenInterval = 1s;
 constexpr double kRoundTokensPerChange = 64;
+constexpr double kDatagramsPerRoundToken = 64;
+// With fewer, a test of losses would end undecided, and use up the tokens for the next one.
+constexpr double kMinLossTestTokenCount = 2 * kMinTestRoundCount;
 
 }  // namespace
 
@@ -47,12 +50,20 @@ Duration SourcePortSelector::GetSearchDelay(HostId peer) const {
 // Every host searches for a dead one, and each round has two probes.
 Duration SourcePortSelector::GetMinSearchInterval() const { return 8 * peers_.GetFleetInterval(); }
 
+void SourcePortSelector::RefillTokens() {
+  const Time now = services_.now;
+  const uint64_t count = peers_.GetReceivedDatagramCount();
+  const double refill_count =
+      std::chrono::duration<double>(now - std::exchange(refill_time_, now)) / kRoundTokenInterval +
+      static_cast<double>(count - std::exchange(refill_datagram_count_, count)) /
+          kDatagramsPerRoundToken;
+  spent_token_count_ = std::max(spent_token_count_ - refill_count, 0.0);
+}
+
 // A queue explains both silence and losses, and probes would lengthen it.
 bool SourcePortSelector::TryStartRound(HostId peer, bool is_repeated_search) {
   const Time now = services_.now;
-  const double refill_count =
-      std::chrono::duration<double>(now - std::exchange(refill_time_, now)) / kRoundTokenInterval;
-  spent_token_count_ = std::max(spent_token_count_ - refill_count, 0.0);
+  RefillTokens();
   // A path can fail after its queue, and then brings no Pong that would show the queue's end.
   const bool has_queue =
       peers_.GetCommonQueueDelay() > 0s ||
@@ -116,6 +127,8 @@ void SourcePortSelector::NoteLosses(HostId peer) {
       !peers_.HasCapability(peer, Capability::kSourcePorts)) {
     return;
   }
+  RefillTokens();
+  if (spent_token_count_ + kMinLossTestTokenCount > kMaxRoundTokenCount) return;
   const bool is_repeated = now < loss_test_time_ + 2 * kMaxTestInterval;
   loss_test_interval_ =
       is_repeated ? std::clamp(2 * loss_test_interval_, kMinTestInterval, kMaxTestInterval)

@@ -71,6 +71,7 @@ class SourcePortSelector {
   [[nodiscard]] Duration GetRoundInterval() const;
   [[nodiscard]] Duration GetSearchDelay(HostId peer) const;
   [[nodiscard]] Duration GetMinSearchInterval() const;
+  void RefillTokens();
   bool TryStartRound(HostId peer, bool is_repeated_search);
   void StartTest(Test& test, Symptom symptom);
   void RunSearchRound(HostId peer, Test& test);
@@ -88,6 +89,7 @@ class SourcePortSelector {
   Duration loss_test_interval_{};
   double spent_token_count_ = 0;  // One for each round, with any peer.
   Time refill_time_ = services_.now;
+  uint64_t refill_datagram_count_ = 0;
 };
 
 }  // namespace coflow

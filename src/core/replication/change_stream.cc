@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kLazyChangeDelay = 200ms;
 // A witness syncs within a second without being asked.
 constexpr Duration kLazyAckTimeout = 1500ms;
-constexpr size_t kMaxUnacknowledgedChangeCount = 2048;
 // A backlog leaves in bursts that use a fraction of the link, since it is in the control queue.
 constexpr size_t kChangeBurstBytes = 4096;
 constexpr int kChangeBurstSpacing = 6;
@@ -32,6 +31,7 @@ void ChangeStream::StartSession(uint64_t session) {
   session_ = session;
   changes_.clear();
   first_index_ = send_index_ = sync_index_ = durable_sequence_ = unsent_bytes_ = 0;
+  window_size_ = kMaxWindowSize;
   send_timer_.Stop();
   retry_.Stop();
 }
@@ -67,8 +67,8 @@ void ChangeStream::ReportSyncedVersion() {
 // With nothing unsent, an empty frame carries the request for a sync.
 void ChangeStream::SendChanges() {
   const uint64_t end_index =
-      first_index_ + std::min(changes_.size(), kMaxUnacknowledgedChangeCount);
-  const bool has_backlog = changes_.size() > kMaxUnacknowledgedChangeCount / 2;
+      std::max(send_index_, first_index_ + std::min(changes_.size(), window_size_));
+  const bool has_backlog = changes_.size() > std::min(window_size_, kMaxWindowSize / 2);
   if (send_index_ == end_index && (has_backlog || sync_index_ <= first_index_)) return;
   const size_t capacity = GetFactCapacity(transmitter_, witness_);
   size_t burst_size = 0;
@@ -123,13 +123,17 @@ void ChangeStream::HandleTimeout() {
 void ChangeStream::HandleAck(const WitnessAckFrame& frame) {
   if (frame.index < first_index_ || frame.index > first_index_ + changes_.size()) return;
   if (frame.result == WriteResult::kGap) {
+    // A timeout shows no loss, since the witness's disk may be slow.
+    window_size_ = std::max<size_t>(std::min(window_size_ / 2, changes_.size()), 1);
     send_index_ = std::min(send_index_, frame.index);
   } else {
     if (frame.index == first_index_) return;
+    window_size_ = std::min<size_t>(window_size_ + frame.index - first_index_, kMaxWindowSize);
     for (; first_index_ < frame.index; ++first_index_, changes_.pop_front()) {
       durable_sequence_ = std::max(durable_sequence_, changes_.front().sequence);
     }
     send_index_ = std::max(send_index_, first_index_);
+    if (changes_.empty()) window_size_ = kMaxWindowSize;
     retry_.Stop();
     if (std::max(send_index_, sync_index_) > first_index_) AwaitAck();
     if (send_timer_.IsSet()) return;

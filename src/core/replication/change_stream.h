@@ -39,6 +39,8 @@ class ChangeStream {
   [[nodiscard]] size_t GetQueueLength() const { return changes_.size(); }
 
  private:
+  static constexpr size_t kMaxWindowSize = 2048;
+
   void SendChanges();
   void AwaitAck();
   void HandleTimeout();
@@ -59,6 +61,8 @@ class ChangeStream {
   uint64_t sync_index_ = 0;
   Time sync_time_;
   size_t unsent_bytes_ = 0;
+  // The most unacknowledged changes. A gap halves it, and each acknowledged change adds one.
+  size_t window_size_ = kMaxWindowSize;
   uint64_t durable_sequence_ = 0;
   Time next_burst_time_;
   Time next_report_time_;  // See ReportSyncedVersion.
