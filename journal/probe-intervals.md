@@ -13,8 +13,10 @@ because its ports count bytes. It now has a FIFO that counts packets and that se
 | Only a short coflow, a commit and a demotion are urgent. A bulk Offer, Report or admission is not, and a bulk transfer only for 100 ms after its last bytes | `GetUrgency` |
 | The interval of other Pings is an eighth of the silence in a small fleet and twice it in a large one, up to the largest of 1 s, 8 ms for each host of the fleet, and 100 ms for each peer that this host awaits (at most 10 s). A datagram from the peer brings the next Ping forward, and the return of one silent peer those of all | `RetryLimiter` |
 | Two Pongs in a row that are 20 ms later than the path's round trip show a standing queue. The interval is then 16 times that delay, or twice for an urgent retry, and doubles until a Pong is timely. Only a demotion ignores it | `QueueMeter` |
+| A lasting loss of 40% among all peers counts as such a queue | `LossMeter` |
+| One [proxy](bugs/bug-1950-demoted-shuffle-floods-silent-sender.md) repeats the demotions of all hosts to a silent one | `StatusAnnouncer` |
 | Handshakes, heartbeats and the witness search repeat no faster than that fleet interval. A verified incarnation is queried at once | `Peers::GetFleetInterval` |
-| A queue starts no port test, and all of a host's tests share one budget, which a change of port refills | `SourcePortSelector` |
+| A queue starts no port test, and all of a host's tests share one budget, which a change of port and other traffic refill | `SourcePortSelector` |
 | Behind a queue, ballot checks share their requests, and a witness link's requests are repeated only once they can have left it | `BallotCheck`, `WitnessLink` |
 | A receiver judges a loss by how far it has read its socket | `InboundTransfer` |
 
@@ -32,7 +34,7 @@ Simulator, one seed, `tests/promises/control_traffic_test.cc`. Each figure is th
 | Shuffle, limited | 3,376 | 460 | **1,172** |
 
 The cells of 2,000 hosts are from intermediate versions of this change. The target is 500, so the last one misses it (K1951). In the first seconds of a
-pause, each asker still sends about 20 datagrams. A demotion keeps its interval, so a demoted shuffle still floods a paused sender (K1950).
+pause, each asker still sends about 20 datagrams.
 
 ## What failed
 

@@ -13,6 +13,9 @@ class LeadPriorityTest : public ScenarioTest {
     cluster->GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       if (datagram.has_payload)
         (datagram.queue == kDemotedQueue ? demoted_time_ : normal_time_) = cluster->GetTime();
+      // A proxy would pass the status around a partition, so that no split would last until the
+      // heal.
+      if (HasFrame<StatusProxyFrame>(datagram)) return false;
       // Host 16 must learn the status from its receiver.
       return datagram.source != 0 || datagram.destination != 16 || !HasFrame<StatusFrame>(datagram);
     });
