@@ -10,6 +10,6 @@ and the one host that I checked had not heard from all others, so it had no witn
 
 **Cause** The search for witnesses (K1880), and Pings and port probes (K1841).
 
-**Fix** [Bounded probe intervals](../probe-intervals.md). K1950 and K1951 remain, and the fix has not been measured on separate machines yet.
+**Fix** [Bounded probe intervals](../probe-intervals.md). K1951 remains, and the fix has not been measured on separate machines yet.
 
 **Tests** `SlowHostTrafficTest`, and `tests/reproductions/fleet/slow_machine_stalls_shuffle.py`.
