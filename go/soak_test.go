@@ -10,6 +10,7 @@ import (
 	"math/rand"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ const (
 // An embedded node with full caches. See journal/memory-of-open-clients.md.
 const maxOpenNodeBytes = 40 << 20
 
+// With this heap, the large replies cause collections while their callbacks run.
+const soakMemoryLimit = 32 << 20
+
 var soakShardIDs = []uint64{0, 1, 2, 3, 4, 5, 6, 7}
 
 // A request's first byte says what the handler of shard 0 does before it replies.
@@ -47,12 +51,14 @@ const (
 	actionFail
 	actionPanic
 	actionClose
+	actionStop
 )
 
 // A phase lasts until it has had each of these events.
 var requiredEvents = []string{
 	"complete", "nested", "cancelled", "deadline", "handler error", "handler panic",
-	"close from a handler", "close from OnReply", "daemon killed", "daemon terminated",
+	"close from a handler", "close from OnReply", "stop from a handler", "stop from OnReply",
+	"daemon killed", "daemon terminated",
 }
 
 type soak struct {
@@ -90,6 +96,8 @@ func createRequest(random *rand.Rand) []byte {
 	switch draw := random.Intn(1000); {
 	case draw < 2:
 		request[0] = actionClose
+	case draw < 4:
+		request[0] = actionStop
 	case draw < 150:
 		request[0] = byte(actionWait + draw%3)
 	default:
@@ -117,7 +125,19 @@ func (s *soak) closeClient(host int, client *coflow.Client, event string) {
 	}
 }
 
-func (s *soak) serveShards(host int, client *coflow.Client) error {
+// replaceSearch stops the service "search", and registers it again.
+func (s *soak) replaceSearch(host int, client *coflow.Client, event string) {
+	s.countEvent(event)
+	err := client.StopServing("search", 10*time.Millisecond)
+	if err == nil {
+		err = s.serveSearch(host, client)
+	}
+	if err != nil && !errors.Is(err, coflow.ErrUnavailable) {
+		s.t.Errorf("unexpected error of the %s: %v", event, err)
+	}
+}
+
+func (s *soak) serveSearch(host int, client *coflow.Client) error {
 	search := func(ctx context.Context, request *coflow.Request) ([]byte, error) {
 		if value, _ := request.Metadata.Lookup("request"); value != string(request.Payload) {
 			s.t.Errorf("the metadata %q differs from the request %q", value, request.Payload)
@@ -136,10 +156,17 @@ func (s *soak) serveShards(host int, client *coflow.Client) error {
 				panic("planted")
 			case actionClose:
 				s.closeClient(host, client, "close from a handler")
+			case actionStop:
+				s.replaceSearch(host, client, "stop from a handler")
 			}
 		}
 		return computeReply(request.Payload, request.ShardID), nil
 	}
+	return client.Serve("search", search,
+		coflow.ServeOptions{ShardIDs: soakShardIDs, Concurrency: 1 + 4*host})
+}
+
+func (s *soak) serveShards(host int, client *coflow.Client) error {
 	aggregate := func(ctx context.Context, request *coflow.Request) ([]byte, error) {
 		result, err := client.Gather(ctx, coflow.GatherOptions{
 			Service: "search", ShardIDs: []uint64{request.ShardID}, Request: request.Payload})
@@ -149,12 +176,10 @@ func (s *soak) serveShards(host int, client *coflow.Client) error {
 		s.countEvent("nested")
 		return result.Replies[0].Payload, nil
 	}
-	options := coflow.ServeOptions{ShardIDs: soakShardIDs, Concurrency: 1 + 4*host}
-	if err := client.Serve("search", search, options); err != nil {
+	if err := s.serveSearch(host, client); err != nil {
 		return err
 	}
-	options.Concurrency = 100
-	return client.Serve("aggregate", aggregate, options)
+	return client.Serve("aggregate", aggregate, coflow.ServeOptions{ShardIDs: soakShardIDs, Concurrency: 100})
 }
 
 func (s *soak) runGather(random *rand.Rand, host int, client *coflow.Client) {
@@ -180,6 +205,10 @@ func (s *soak) runGather(random *rand.Rand, host int, client *coflow.Client) {
 			replies = append(replies, reply)
 			if draw < 152 {
 				s.closeClient(host, client, "close from OnReply")
+			} else if draw < 154 && len(replies) == 1 {
+				s.replaceSearch(host, client, "stop from OnReply")
+			} else if draw < 180 {
+				cancel()
 			}
 		}
 	}
@@ -361,9 +390,10 @@ func verifyOpenNodeBytes(t *testing.T, maxBytes int) {
 }
 
 // TestSoak runs callers and handlers under restarts of daemons, cancellation, garbage collection,
-// panics, and Close from callbacks. It verifies every byte, and that the process leaks nothing.
+// panics, and stops from callbacks. It verifies every byte, and that the process leaks nothing.
 func TestSoak(t *testing.T) {
 	discardLog(t)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(soakMemoryLimit))
 	s := &soak{t: t, cluster: createCluster(t, soakHostCount)}
 	s.seed.Store(*soakSeed << 32)
 	for host := 0; host < soakDaemonCount; host++ {

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <array>
 #include <csignal>
 #include <utility>
 
@@ -42,7 +43,7 @@ void ResolveSymbols(JNIEnv* env) {
   symbols.create_update = find_method(symbols.update_class, "<init>", "(IIZJI[I[B)V");
   symbols.request_class = find_class("coflow/Request");
   symbols.dispatch_request = find_static_method(symbols.request_class, "dispatch",
-                                                "(Lcoflow/Handler;Ljava/nio/ByteBuffer;[B)V");
+                                                "(Lcoflow/Handler;Ljava/nio/ByteBuffer;[B)Z");
   const jclass gather_class = find_class("coflow/RunningGather");
   symbols.handle_replies =
       find_method(gather_class, "handleReplies", "(ILjava/nio/ByteBuffer;[B)V");
@@ -53,6 +54,27 @@ void ResolveSymbols(JNIEnv* env) {
       find_static_method(symbols.request_handle_class, "handleCancellation", "(J)V");
   symbols.native_class = find_class("coflow/Native");
   symbols.initialize_thread = find_static_method(symbols.native_class, "initializeThread", "()V");
+}
+
+// The JVM would look these up at their first calls, which needs memory. They end a gather or a
+// request, and so must work with a full heap.
+void RegisterCleanupMethods(JNIEnv* env) {
+  const auto describe = [](const char* name, const char* signature, auto* function) {
+    return JNINativeMethod{const_cast<char*>(name), const_cast<char*>(signature),
+                           reinterpret_cast<void*>(function)};
+  };
+  const std::array methods{
+      describe("cancelGather", "(J)V", Java_coflow_Native_cancelGather),
+      describe("freeGather", "(J)V", Java_coflow_Native_freeGather),
+      describe("failUnreportedGathers", "()V", Java_coflow_Native_failUnreportedGathers),
+      describe("releaseRequest", "(J)V", Java_coflow_Native_releaseRequest),
+      describe("replyWithArray", "(J[BII)V", Java_coflow_Native_replyWithArray),
+      describe("replyWithBuffer", "(JLjava/nio/ByteBuffer;I)V", Java_coflow_Native_replyWithBuffer),
+      describe("replyWithSharedPayload", "(JLjava/nio/ByteBuffer;I)V",
+               Java_coflow_Native_replyWithSharedPayload),
+      describe("failRequest", "(JI[B)V", Java_coflow_Native_failRequest)};
+  env->RegisterNatives(symbols.native_class, methods.data(), methods.size());
+  ThrowIfPending(env);
 }
 
 }  // namespace
@@ -137,6 +159,7 @@ JNIEXPORT jint JNI_OnLoad(JavaVM* machine, void* /*reserved*/) {
   if (pthread_key_create(&attachment_key, detach_thread) != 0) return JNI_ERR;
   try {
     ResolveSymbols(GetThreadEnvironment());
+    RegisterCleanupMethods(GetThreadEnvironment());
   } catch (...) {
     return JNI_ERR;
   }

@@ -21,7 +21,7 @@ coflow_served_shards ReadServedShards(RecordReader& record) {
           .weight = record.ReadBlock<uint32_t>().data()};
 }
 
-// The constructor of Request reads the record. Java owns `request` unless this throws.
+// The constructor of Request reads the record. The caller must answer `request` if this throws.
 void DispatchRequest(JNIEnv* env, jobject handler, coflow_request* request) {
   uint64_t shard_id = 0;
   const char* version = nullptr;
@@ -41,9 +41,14 @@ void DispatchRequest(JNIEnv* env, jobject handler, coflow_request* request) {
   }
   record.AddBlock(ViewText(version));
   const auto separate_payload = record.AddPayload(env, request->payload);
-  env->CallStaticVoidMethod(GetSymbols().request_class, GetSymbols().dispatch_request, handler,
-                            record.GetBuffer(env), separate_payload.Get());
+  const jboolean is_taken =
+      env->CallStaticBooleanMethod(GetSymbols().request_class, GetSymbols().dispatch_request,
+                                   handler, record.GetBuffer(env), separate_payload.Get());
   ThrowIfPending(env);
+  if (is_taken == 0) {
+    coflow_fail_request(request, COFLOW_ERROR_INTERNAL,
+                        "the handler failed, and so did the description of its error");
+  }
 }
 
 void RunHandler(void* handler, coflow_request* request) {

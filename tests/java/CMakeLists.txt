@@ -26,6 +26,7 @@ foreach(test_file IN LISTS test_files)
     --disable-banner --disable-ansi-colors --fail-if-no-tests --select-class ${test_class})
 endforeach()
 add_test(NAME Java.Soak COMMAND ${java} Soak 10)
+add_test(NAME Java.FullHeapSoak COMMAND ${java} -Xmx32m FullHeapSoak 5)
 add_test(NAME Java.RunsFromInstallation COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_install.sh
   ${PROJECT_BINARY_DIR})
 

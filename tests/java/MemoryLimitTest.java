@@ -3,6 +3,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import coflow.Client;
 import coflow.GatherOptions;
 import coflow.Reply;
+import coflow.ServeOptions;
 import coflow.SharedPayload;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -43,20 +44,24 @@ class MemoryLimitTest extends ClusterFixture {
   }
 
   @Test
+  void handlerThatFailsWithAFullHeapFreesItsWorker() throws Exception {
+    runScenario("-Xmx16m", "serve");
+  }
+
+  @Test
   void oneCollectionFreesAnUnreachableSharedPayload() throws Exception {
     runScenario("-XX:MaxDirectMemorySize=16m", "replace");
   }
 
   /** It exits with 0 if the scenario has the expected result, and the client works afterwards. */
   static final class Job {
-    private static Object[] ballast;
-
     private Job() {}
 
     public static void main(String[] arguments) throws Exception {
       GatherOptions wideOptions = createOptions().shards(
           Collections.nCopies(SHARD_COUNT, new int[] {1}).toArray(int[][] ::new));
       List<Reply> replies = new ArrayList<>(SHARD_COUNT);
+      waitUntilDone(CompletableFuture.completedFuture(null)); // Linking its calls needs memory.
       try (Client client = Client.connect(Path.of(arguments[0]))) {
         switch (arguments[1]) {
           case "collect":
@@ -67,6 +72,9 @@ class MemoryLimitTest extends ClusterFixture {
             break;
           case "attach":
             runWithFullHeap(client);
+            break;
+          case "serve":
+            failHandlerWithFullHeap(client);
             break;
           default:
             ByteBuffer bytes = ByteBuffer.allocate(4 << 20);
@@ -80,26 +88,37 @@ class MemoryLimitTest extends ClusterFixture {
 
     /** The gather's final update is the first callback of the client's I/O thread. */
     private static void runWithFullHeap(Client client) throws InterruptedException {
-      Runnable freeBallast = () -> ballast = null;
       CompletableFuture<?> future = client.gather(
           new GatherOptions("silent").shards(new int[] {1}).timeout(Duration.ofSeconds(3)));
-      future.isDone(); // These two calls are linked before the heap is full.
-      Thread.sleep(1);
-      for (int size = 1 << 16; size > 0; size /= 2) {
-        try {
-          while (true) {
-            Object[] block = new Object[size];
-            block[0] = ballast;
-            ballast = block;
-          }
-        } catch (OutOfMemoryError ignored) {
-          // A smaller block may still fit.
+      HeapBallast.fill();
+      waitUntilDone(future);
+    }
+
+    /**
+     * The handler's exception is the first answer of the process, and must free the only worker.
+     */
+    private static void failHandlerWithFullHeap(Client client) throws InterruptedException {
+      Error error = new OutOfMemoryError();
+      client.serve("local", new ServeOptions().concurrency(1), request -> {
+        if (request.getShardId() == 0) {
+          request.addCancelCallback(() -> {});
+          HeapBallast.fill();
+          throw error;
         }
+        request.reply(new byte[0]);
+      });
+      GatherOptions options = new GatherOptions("local").shards(new int[] {0}).timeout(TIMEOUT);
+      waitUntilDone(client.gather(options));
+      if (!client.gather(options.shardIds(1)).join().isComplete()) {
+        throw new AssertionError("the service has lost its worker");
       }
-      while (!future.isDone()) {
+    }
+
+    private static void waitUntilDone(CompletableFuture<?> future) throws InterruptedException {
+      do {
         Thread.sleep(10);
-      }
-      freeBallast.run();
+      } while (!future.isDone());
+      HeapBallast.free();
     }
 
     private static void verifyOutOfMemory(CompletableFuture<?> future, Runnable freeMemory) {

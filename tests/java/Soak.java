@@ -4,6 +4,7 @@ import coflow.ErrorCode;
 import coflow.GatherOptions;
 import coflow.GatherResult;
 import coflow.GatherUpdate;
+import coflow.Handler;
 import coflow.Reply;
 import coflow.ServeOptions;
 import java.time.Duration;
@@ -19,11 +20,13 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Runs callers and handlers under daemon restarts, cancellation, garbage collection and closes from
- * callbacks and handlers. It fails on a hang, a wrong byte or a leak. Usage: Soak SECONDS [SEED]
+ * Runs callers and handlers under daemon restarts, cancellation, garbage collection, and stops and
+ * closes from callbacks and handlers. It fails on a hang, a wrong byte or a leak. Usage: Soak
+ * SECONDS [SEED]
  *
  * <p>Hosts 0 to 2 have daemons. Host 3 is embedded throughout, and host 4 starts and stops.
  */
@@ -67,7 +70,9 @@ public final class Soak {
     clients.addAll(List.of(
         cluster.connect(0), cluster.connect(1), cluster.connect(2), cluster.startEmbedded(3)));
     for (Client client : clients.subList(1, clients.size())) {
-      client.serve(SoakProtocol.SERVICE, createServeOptions(), SoakProtocol::handleRequest);
+      client.serve(SoakProtocol.SERVICE,
+          createServeOptions().concurrency(client.getHostId() == 1 ? 64 : 0),
+          SoakProtocol::handleRequest);
       client.serve(SoakProtocol.AGGREGATOR, createServeOptions(),
           request -> SoakProtocol.aggregate(client, request));
     }
@@ -84,7 +89,8 @@ public final class Soak {
     ResourceUsage last = ResourceUsage.measure();
     System.out.println("After close: " + last);
     verifyNoLeakAfterClose(usages.get(0), last);
-    for (String event : List.of("complete", "verified", "cancelled", "restarts", "closes")) {
+    for (String event :
+        List.of("complete", "verified", "cancelled", "restarts", "closes", "stops")) {
       verify(counts.containsKey(event), "the run must have an event of the kind " + event);
     }
   }
@@ -140,26 +146,44 @@ public final class Soak {
     List<CompletableFuture<?>> futures = new ArrayList<>();
     try (Client client =
              isEmbedded ? cluster.startEmbedded(4) : cluster.connect(source.nextInt(3))) {
-      Runnable closeRarely = () -> {
+      AtomicBoolean isStopped = new AtomicBoolean(true);
+      Runnable stopRarely = () -> {
         if (ThreadLocalRandom.current().nextInt(100) == 0) {
           client.close();
           count("closes");
+        } else if (ThreadLocalRandom.current().nextInt(100) == 0) {
+          stopService(client);
+          isStopped.set(true);
         }
       };
-      client.serve(SoakProtocol.SERVICE, createServeOptions(), request -> {
-        closeRarely.run();
+      Handler handler = request -> {
+        stopRarely.run();
+        request.addCancelCallback(stopRarely);
         SoakProtocol.handleRequest(request);
-      });
+      };
       while (isRunning) {
+        if (isStopped.getAndSet(false)) {
+          client.serve(SoakProtocol.SERVICE,
+              createServeOptions().concurrency(source.nextInt(2) * 8), handler);
+        }
         SoakProtocol protocol = SoakProtocol.createRandom(source);
         futures.add(client.gather(createOptions(protocol, source)));
-        runGather(client, source, closeRarely);
+        runGather(client, source, stopRarely);
         client.getHostId();
       }
     } catch (CoflowException error) {
       verify(error.getCode() == ErrorCode.UNAVAILABLE, "unexpected " + error);
     }
     verify(futures.stream().allMatch(CompletableFuture::isDone), "close must end every gather");
+  }
+
+  private void stopService(Client client) {
+    try {
+      client.stopServing(SoakProtocol.SERVICE, Duration.ofMillis(10));
+      count("stops");
+    } catch (CoflowException error) {
+      verify(error.getCode() == ErrorCode.UNAVAILABLE, "unexpected " + error);
+    }
   }
 
   private static GatherOptions createOptions(SoakProtocol protocol, Random source) {

@@ -13,9 +13,6 @@ final class Native {
 
   static {
     System.loadLibrary("coflow_jni");
-    // The first call of a native method allocates, and these must work with a full heap.
-    freeGather(0);
-    failUnreportedGathers();
   }
 
   private Native() {}

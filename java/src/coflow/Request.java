@@ -5,7 +5,6 @@ import static coflow.Conversions.requireNonNull;
 
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +18,6 @@ import java.util.function.LongUnaryOperator;
  * and later ones do nothing. A request that is garbage-collected without an answer fails.
  */
 public final class Request {
-  private static final byte[] UNREPORTED_ERROR_MESSAGE =
-      "the handler failed, and so did the description of its error".getBytes(
-          StandardCharsets.UTF_8);
-
   private final RequestHandle handle;
   private final byte[] payload;
   private final long shardId;
@@ -220,19 +215,20 @@ public final class Request {
   }
 
   /**
-   * The native library calls this method. It answers the request itself if this throws, so nothing
-   * may be thrown once the handler has the request.
+   * The native library calls this method. It fails the request itself if this throws, so nothing
+   * may be thrown once the handler has the request. It does the same if this returns false.
    */
-  private static void dispatch(Handler handler, ByteBuffer buffer, byte[] separatePayload) {
+  private static boolean dispatch(Handler handler, ByteBuffer buffer, byte[] separatePayload) {
     Request request = new Request(new RecordReader(buffer, separatePayload));
     try {
       try {
         request.runHandler(handler);
+        return true;
       } catch (Throwable error) {
-        request.handle.fail(ErrorCode.INTERNAL, UNREPORTED_ERROR_MESSAGE);
+        return request.handle.take() == 0;
       }
     } catch (Throwable ignored) {
-      // The JVM cannot even make that call, so the caller's deadline ends the request.
+      return true; // The JVM cannot even make that call, so the caller's deadline ends the request.
     }
   }
 }

@@ -40,6 +40,7 @@ final class RequestHandle implements Watchdog.Entry {
   private long address;
   // A cancel callback runs with the monitor of this future.
   private CompletableFuture<Void> cancellation;
+  private Long cancellationKey; // Boxed, because an answer must work with a full heap.
   private List<Runnable> cancelCallbacks; // Null until the first one is added.
   private Cleaner.Cleanable cleanable;
   private volatile long deadlineNanos;
@@ -59,7 +60,7 @@ final class RequestHandle implements Watchdog.Entry {
       return 0;
     }
     if (cancellation != null) {
-      CANCELLATIONS.remove(taken);
+      CANCELLATIONS.remove(cancellationKey);
     }
     address = 0;
     if (cleanable != null) {
@@ -113,8 +114,24 @@ final class RequestHandle implements Watchdog.Entry {
   public void check(long nowNanos) {
     if (nowNanos - deadlineNanos >= ANSWER_TIMEOUT_NANOS) {
       freeWorkerIfCancelled();
-      Watchdog.remove(this);
+      if (!repeatCancellation()) {
+        Watchdog.remove(this);
+      }
     }
+  }
+
+  /** Returns whether a cancel callback has yet to run. A full heap may have prevented its start. */
+  private synchronized boolean repeatCancellation() {
+    if (address == 0 || cancellation == null) {
+      return false;
+    }
+    handleCancellation(address);
+    if (cancelCallbacks.isEmpty()) {
+      return false;
+    }
+    CompletableFuture<Void> future = cancellation;
+    CANCELLATION_EXECUTOR.execute(() -> runCancelCallbacks(future));
+    return true;
   }
 
   boolean isCancelled() {
@@ -150,12 +167,15 @@ final class RequestHandle implements Watchdog.Entry {
         return;
       }
       if (cancellation == null) {
-        cancellation = new CompletableFuture<>();
-        CANCELLATIONS.put(address, cancellation);
+        cancellationKey = address;
         cancelCallbacks = new ArrayList<>();
+        cancellation = new CompletableFuture<>();
+        CANCELLATIONS.put(cancellationKey, cancellation);
+        cancelCallbacks.add(callback);
         retained = retain();
+      } else {
+        cancelCallbacks.add(callback);
       }
-      cancelCallbacks.add(callback);
       future = cancellation;
     }
     if (retained != 0) {
