@@ -129,7 +129,6 @@ These come from reading the code, and have no test yet.
   It has not run on a noisy cluster of that size, nor with faults. Three of about 270,000 coflows had a late notice there; the two that were examined were on slow machines.
 - A host on a slow machine still gets about 100 Pings a second, and `Threshold` or `Outlier` frames on most datagrams. Beside a shuffle of 80 GB, two thirds of the short stored coflows were shed.
 - The start of a shuffle in a separate job, whose client is [not paced](shuffle-start.md), probably costs the gathers of its senders a few points for a second.
-- A client that closes while large bulk `Send`s are [paced](shuffle-start.md) can drop a lazy release that follows them, for longer after the call than without the pacing.
 - A flow of a stored fan-out [still costs](stored-flow-cost.md#what-stands-in-the-way) 11 datagrams and up to three syncs.
 - Under overload on one machine, a cluster in mid-upgrade [shed more stored coflows](upgrade-refusals.md) than 0.6.0 alone.
 - **On 56 machines, 5 and 10 times the rate gave 780 to 1,000 and 570 gathers a second,** against 1,310 at twice the rate. [Earlier builds](gathers-on-machines.md#release-050)

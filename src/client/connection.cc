@@ -17,6 +17,8 @@ constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(40);
 // Gathers wait for a daemon that has announced its restart, so the delay grows more slowly.
 constexpr Duration kRestartDelayIncrement = std::chrono::microseconds(50);
+// The daemon may be paused.
+constexpr Duration kReleaseFlushTimeout = std::chrono::seconds(10);
 // Each verifies the large flows of one Read.
 constexpr size_t kMaxVerifierCount = 8;
 // A thread polls for capacity, because a condition variable would need a mutex.
@@ -128,6 +130,7 @@ DaemonConnection::DaemonConnection(const std::filesystem::path& socket_path,
 void DaemonConnection::Close() {
   if (is_close_requested_.exchange(true)) return;
   if (dispatcher_->IsCurrentThread()) return CloseOnLoop();
+  if (unfinished_release_count_ > 0 && !EventDispatcher::IsInCallback()) FlushReleases();
   auto closed = std::make_shared<std::promise<void>>();
   const auto future = closed->get_future();
   const auto close = [self = shared_from_this(), closed] {
@@ -142,13 +145,29 @@ void DaemonConnection::Close() {
   future.wait();
 }
 
-void DaemonConnection::CloseOnLoop() {
+// A job does not await a lazy release, whose loss would keep the flows until their retention ends.
+void DaemonConnection::FlushReleases() {
+  const auto started = std::make_shared<std::promise<void>>();
+  const auto future = started->get_future();
+  dispatcher_->Post([self = shared_from_this(), started] {
+    self->WriteBeforeClose();
+    started->set_value();
+  });
+  future.wait();
+  WaitUntilWritten(Clock::now() + kReleaseFlushTimeout);
+}
+
+void DaemonConnection::WriteBeforeClose() {
   AcceptSubmissions();
   bulk_sends_.MoveSendsToEnd();
   do {
     bulk_sends_.StopPausing();
     WriteBacklog();
   } while (bulk_sends_.IsActive() && socket_ && !is_write_blocked_ && !is_write_needed_);
+}
+
+void DaemonConnection::CloseOnLoop() {
+  WriteBeforeClose();
   is_closed_ = true;
   verifier_stop_.request_stop();
   if (batch_handler_ != nullptr) (*std::exchange(batch_handler_, nullptr))(MakeClosedError());

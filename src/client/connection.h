@@ -112,6 +112,7 @@ class DaemonConnection final : public EventHandler,
   void ReleaseWriter();
   void WriteRequest(uint64_t request_id, const ClientRequest& request);  // Needs the writer.
   void FlushWriter();                                                    // Needs the writer.
+  void FlushReleases();                                                  // It blocks.
   void ScheduleDelivery();
   void PostDelivery();
 
@@ -139,6 +140,8 @@ class DaemonConnection final : public EventHandler,
   void StartVerification(uint64_t request_id, IncomingRead read);
   void DeliverReplies();
   void RunNextHandler();
+  // Writes what the socket takes at once, and the bulk Sends last.
+  void WriteBeforeClose();
   void CloseOnLoop();
   void Reconnect();
   // Fails if another thread has the writer.

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import threading
 
 import pytest
 from conftest import wait_until
@@ -71,4 +72,22 @@ def test_release_after_an_interrupted_read_survives_close(cluster, lead, senders
     finally:
         signal.signal(signal.SIGALRM, previous_handler)
     senders[0].send(spec, 0, b"row").wait()
+    wait_until(lambda: is_released(lead, spec), timeout=30)
+
+
+@pytest.mark.parametrize("is_paced", [False, True])
+def test_release_behind_a_full_socket_survives_close(cluster, lead, senders, is_paced):
+    spec = open_coflow(lead)
+    senders[0].send(spec, 0, b"row").wait()
+    shuffle = lead.create_spec(2, range(200), timeout=600)
+    lead.open(shuffle, range(200))
+    daemon = cluster.get_process(0)
+    with coflow.Client(cluster.get_socket_path(0)) as client:
+        if is_paced:
+            client.gather("absent", [0], timeout=50).wait()
+        daemon.send_signal(signal.SIGSTOP)
+        for flow_id in range(200):
+            client.send(shuffle, flow_id, bytes(50_000))
+        client.release_lazily(spec)
+        threading.Timer(0.1, daemon.send_signal, [signal.SIGCONT]).start()
     wait_until(lambda: is_released(lead, spec), timeout=30)
