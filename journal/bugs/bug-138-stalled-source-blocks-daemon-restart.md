@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-Remaining: A stalled FUSE source still blocks a restart of the daemon if its client is of 0.5.0 or cannot create a temporary file of at least 256 MiB for it, on disk or in memory
+Remaining: A stalled FUSE source still blocks a restart of the daemon if its client is of 0.5.0 or has no room for a copy of it, on disk or in memory
 
 **Found by** the independent, model-run test of the clients.
 
@@ -16,11 +16,13 @@ it does with it. That rules out a mapping, and a helper process to which the dae
 **Fix.** The client copies a source on FUSE to an unlinked temporary file while it computes the checksum, and passes
 that file. Without space in the temporary directory, up to 512 MiB of such copies are in memory.
 
-**What remains.** A temporary file has at least 256 MiB. So even a small source needs an `RLIMIT_FSIZE` of that size, and 768 MiB free on the disk or in memory.
-A source that cannot be copied is passed as it is, because refusing it would break jobs that work with 0.5.0.
+A temporary file had at least 256 MiB, so even a small source needed 768 MiB free. It now shrinks to what the space and `RLIMIT_FSIZE` allow.
+
+**What remains.** A source that has no room for a copy is passed as it is, because refusing it would break jobs that work, such as a large shuffle from a FUSE mount.
+By the cause above, only a protocol in which the client reads for the daemon could avoid both. The flow would then end with its job, which the API promises that it does not.
 
 **Cost.** Such a source is written to `$TMPDIR` or `/var/tmp` once more.
 
-**Tests.** `test_daemon_restarts_while_the_mount_of_a_source_is_stalled`; its case without a temporary directory fails without the copy in memory.
-`tests/reproductions/clients/stalled_source_without_temporary_space.py` shows what remains, and is expected to fail.
-Scripts: `clients/stalled_source_blocks_daemon_restart` and `clients/stalled_source_without_temporary_directory`.
+**Tests.** `test_daemon_restarts_while_the_mount_of_a_source_is_stalled`; its case without a temporary directory fails without the copy in memory, and that with a limit on the file size without the smaller files.
+`tests/reproductions/clients/stalled_source_larger_than_any_copy.py` shows what remains, and is expected to fail.
+Scripts: `clients/stalled_source_blocks_daemon_restart`, `clients/stalled_source_without_temporary_space` and `clients/stalled_source_without_temporary_directory`.

@@ -18,9 +18,10 @@
 namespace coflow::ipc {
 namespace {
 
-constexpr uint64_t kMinSpoolFileBytes = 256 << 20;
+// A file is larger for a larger flow, and smaller if space is short.
+constexpr uint64_t kSpoolFileBytes = 256 << 20;
 // Without space in the temporary directory, the files are in memory up to this total size.
-constexpr uint64_t kMaxMemorySpoolBytes = 2 * kMinSpoolFileBytes;
+constexpr uint64_t kMaxMemorySpoolBytes = 2 * kSpoolFileBytes;
 
 class SpoolAllocator {
  public:
@@ -30,25 +31,35 @@ class SpoolAllocator {
     const std::lock_guard lock(mutex_);
     SourceFileRef file = current_file_.lock();
     if (!file || size > file_size_ - next_offset_) {
-      const uint64_t file_size = std::max(size, kMinSpoolFileBytes);
-      Result<SourceFileRef> created = CreateFile(file_size, /*is_in_memory=*/false);
-      if (!created && total_size_ + file_size <= kMaxMemorySpoolBytes) {
-        if (auto memory_file = CreateFile(file_size, /*is_in_memory=*/true)) created = *memory_file;
+      Result<SourceFileRef> created = CreateLargestFile(size, /*is_in_memory=*/false);
+      if (!created) {
+        if (auto memory_file = CreateLargestFile(size, /*is_in_memory=*/true))
+          created = *memory_file;
       }
       if (!created) return tl::unexpected(created.error());
       current_file_ = file = *created;
-      file_size_ = file_size;
       next_offset_ = 0;
     }
     return SpoolRange{file, file_size_, std::exchange(next_offset_, next_offset_ + size)};
   }
 
  private:
+  // Sets `file_size_` if it succeeds.
+  Result<SourceFileRef> CreateLargestFile(uint64_t min_size, bool is_in_memory) {
+    for (uint64_t size = kSpoolFileBytes;; size /= 2) {
+      Result<SourceFileRef> created = CreateFile(std::max(size, min_size), is_in_memory);
+      if (created) file_size_ = std::max(size, min_size);
+      if (created || size <= min_size) return created;
+    }
+  }
+
   Result<SourceFileRef> CreateFile(uint64_t size, bool is_in_memory) {
     const char* variable = std::getenv("TMPDIR");
     const char* directory = variable != nullptr && *variable != 0 ? variable : "/var/tmp";
     const std::string operation =
         fmt::format("cannot create a temporary file of {} bytes in {}", size, directory);
+    if (is_in_memory && total_size_ + size > kMaxMemorySpoolBytes)
+      return MakeSystemError(ENOSPC, operation);
     // Exceeding this limit would raise SIGXFSZ.
     if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && size > limit.rlim_cur)
       return MakeSystemError(EFBIG, operation);

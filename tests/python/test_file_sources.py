@@ -1,5 +1,6 @@
 """Source files that are generated, changing, numerous or on a stalled mount."""
 
+import contextlib
 import os
 import pathlib
 import random
@@ -55,24 +56,29 @@ def test_growing_file_is_refused(lead, senders, cluster_directory):
         appender.join()
 
 
-@pytest.fixture
-def without_temporary_directory():
-    """The client then passes the descriptor of a source on FUSE, instead of a copy."""
+@contextlib.contextmanager
+def limit_file_size(max_size):
+    """The client passes the descriptor of a larger source on FUSE, instead of a copy."""
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (200 << 20, limits[1]))
-    yield
-    resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_size or limits[0], limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
-@pytest.mark.parametrize("temporary_directory", ["", "/nonexistent"])
+@pytest.mark.parametrize(
+    "temporary_directory, max_file_size", [("", None), ("/nonexistent", None), ("", 2 * len(DATA))]
+)
 def test_daemon_restarts_while_the_mount_of_a_source_is_stalled(
-    cluster, cluster_directory, lead, senders, monkeypatch, temporary_directory
+    cluster, cluster_directory, lead, senders, monkeypatch, temporary_directory, max_file_size
 ):
     monkeypatch.setenv("TMPDIR", temporary_directory)
     with FaultyMount(cluster_directory) as mount:
         (mount.path / "source").write_bytes(DATA)
         spec = open_coflow(lead, 2, timeout=300)
-        send = senders[0].send_file(spec, 0, mount.path / "source")
+        with limit_file_size(max_file_size):
+            send = senders[0].send_file(spec, 0, mount.path / "source")
         store_flow(lead, senders[0], b"the daemon has received the descriptor")
         with mount.inject_fault("stall"):
             cluster.get_process(1).kill()
@@ -83,7 +89,6 @@ def test_daemon_restarts_while_the_mount_of_a_source_is_stalled(
         assert all(flow == DATA for flow in lead.read(spec).flows.values())
 
 
-@pytest.mark.usefixtures("without_temporary_directory")
 def test_stalled_mount_delays_only_its_own_flows(cluster, cluster_directory, lead, senders):
     healthy_path = cluster_directory / "healthy"
     healthy_path.write_bytes(DATA)
@@ -93,8 +98,11 @@ def test_stalled_mount_delays_only_its_own_flows(cluster, cluster_directory, lea
         cluster.get_process(1).send_signal(signal.SIGSTOP)
         for name in range(9):
             (mount.path / str(name)).write_bytes(DATA)
-        sends = [senders[0].send_file(spec, index, mount.path / str(index)) for index in range(8)]
-        cancelled_send = senders[0].send_file(cancelled_spec, 0, mount.path / "8")
+        with limit_file_size(len(DATA) // 2):
+            sends = [
+                senders[0].send_file(spec, index, mount.path / str(index)) for index in range(8)
+            ]
+            cancelled_send = senders[0].send_file(cancelled_spec, 0, mount.path / "8")
         for path in mount.path.iterdir():
             with open(path) as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -111,14 +119,13 @@ def test_stalled_mount_delays_only_its_own_flows(cluster, cluster_directory, lea
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root to run a daemon in another group")
-@pytest.mark.usefixtures("without_temporary_directory")
 def test_file_on_a_mount_that_the_daemon_cannot_access_is_sent(cluster, cluster_directory, lead):
     with FaultyMount(cluster_directory) as mount:
         # FUSE compares the group as well as the user, and another group needs no other files.
         cluster.restart_host(1, group=12345)
         (mount.path / "source").write_bytes(DATA)
         spec = open_coflow(lead)
-        with coflow.Client(cluster.get_socket_path(1)) as sender:
+        with coflow.Client(cluster.get_socket_path(1)) as sender, limit_file_size(len(DATA) // 2):
             sender.send_file(spec, 0, mount.path / "source").wait(120)
         assert lead.read(spec).flows[0] == DATA
 

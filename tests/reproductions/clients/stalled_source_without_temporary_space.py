@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A15, O10, O11: stalled_source_blocks_daemon_restart, with a client that cannot copy its source."""
+"""A15, O10, O11: stalled_source_blocks_daemon_restart, with an RLIMIT_FSIZE of 200 MiB."""
 
 import resource
 import runpy
