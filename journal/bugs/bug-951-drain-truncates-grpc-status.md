@@ -1,8 +1,7 @@
 # K951: A drain or a stop of the daemon lost the details of a running gRPC call's status
 
-Status: partly fixed
+Status: fixed
 Severity: other
-Remaining: At a stop of the shard's daemon, a long gRPC status is still truncated if its caller is suspended for over 1 s.
 
 **Found by** the independent, model-run test of the clients.
 
@@ -13,8 +12,8 @@ truncated, 19 s before the deadline (N5).
 
 **Fix.** A draining or stopping node accepts calls of the status services. A stopping one also waits for the fetch of each long status.
 
-**Cost.** A stop takes up to 1 s more after a long status that nobody fetches. A caller that is suspended for longer than that still gets the
-truncated status. The node knows the bridge's two prefixes.
+It first waited only 1 s, which a suspended caller exceeded. It now waits until the call's deadline, within the stop's timeout, as for an unacknowledged reply.
 
-**Tests.** `LongStatusTest.StopAcceptsAndAwaitsTheFetch` fails without the fix. Script: `connectors/grpc_status_lost_at_drain`.
-`connectors/grpc_paused_caller_loses_status_at_stop` shows what remains, and is expected to fail.
+**Cost.** A long status that nobody fetches, as after a failover, delays a stop until its gather's deadline, by at most 10 s. The node still leads gathers meanwhile. It knows the bridge's two prefixes.
+
+**Tests.** `LongStatusTest.StopAcceptsAndAwaitsTheFetch` and `StopAwaitsTheFetchUntilTheDeadline`. Scripts: `connectors/grpc_status_lost_at_drain` and `connectors/grpc_paused_caller_loses_status_at_stop`.

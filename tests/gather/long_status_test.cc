@@ -23,12 +23,12 @@ class LongStatusTest : public testing::Test {
     SimulatedHost& lead = transcript_.GetPeer(1);
     transcript_.Feed(1, RequestFrame{.gather = {1, lead.GetBootId(), ++sequence_},
                                      .issue_time = lead.GetLocalTime(),
-                                     .time_left = 900ms,
+                                     .time_left = 5s,
                                      .targets = {{Transcript::kSelf, 0}},
                                      .body = RequestBody{.service = AsBytes(service),
                                                          .service_owner_uid = kSimulatedUid,
                                                          .caller_uid = kSimulatedUid,
-                                                         .timeout = 900ms}});
+                                                         .timeout = 5s}});
     transcript_.RunFor(1ms);
   }
   void FailLastCall(const std::string& message) {
@@ -55,8 +55,10 @@ TEST_F(LongStatusTest, StopAcceptsAndAwaitsTheFetch) {
   EXPECT_FALSE(host_.GetNode().HasUnfinishedCalls());
 }
 
-TEST_F(LongStatusTest, StopEndsWithoutTheFetch) {
+TEST_F(LongStatusTest, StopAwaitsTheFetchUntilTheDeadline) {
   FailLastCall("gRPC status 9 id=1.0: start");
+  transcript_.RunFor(4s);  // Its caller may be suspended.
+  EXPECT_TRUE(host_.GetNode().HasUnfinishedCalls());
   transcript_.RunFor(1s);
   EXPECT_FALSE(host_.GetNode().HasUnfinishedCalls());
 }

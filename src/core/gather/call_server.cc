@@ -425,11 +425,10 @@ void CallServer::RunAgain(Call& call, TreeVersion tree) {
 
 void CallServer::HandleFailedAnswer(Call& call, const Error& error, bool is_declined) {
   if (IsTruncatedStatus(error.message)) {
-    // A bridge fetches it at once. A library's caller, or one that has failed over, never does.
-    constexpr Duration kFetchTimeout = 1s;
+    // A bridge fetches it at once, unless it is suspended. Other callers never do.
     ++expected_fetch_count_;
-    fetch_timer_.Set(std::max(std::min(call.deadline, services_.now + kFetchTimeout),
-                              fetch_timer_.IsSet() ? fetch_timer_.GetTime() : services_.now));
+    fetch_timer_.Set(
+        std::max(call.deadline, fetch_timer_.IsSet() ? fetch_timer_.GetTime() : services_.now));
   }
   FailCall(call, error);
   if (is_declined) EraseCall(call);
