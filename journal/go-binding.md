@@ -88,3 +88,6 @@ The counts of goroutines and descriptors returned to their starting values, and 
 The C heap grew by 1.8 MB, and by 3.6 MB in a second run of 570,000 complete gathers without the race detector. That was steady enough to look like a leak.
 Under `heaptrack`, the live C heap of an open client was 1.14 MB after 30 s and 1.28 MB after 110 s. Most of the difference is in two bounded stores: the spare nodes of `Inbox`, of which producers that collide
 allocate up to 4,096, and the last 16,384 error messages. `mallinfo2` also counts glibc's thread caches. [The memory of open clients](memory-of-open-clients.md) has the plateau, and the check of an embedded node that stays open.
+
+After the fix of K1821, the soak also stops and registers services from handlers and `OnReply`, cancels from `OnReply`, and limits the Go heap to 32 MiB. Five minutes under the race detector had 61,000 complete gathers,
+9,500 cancellations, 6,000 such stops and 445 restarts, without a crash, a hang, a wrong byte or a leak.

@@ -53,6 +53,10 @@ A separate run with 1,600 connections and 160 embedded nodes, each of which serv
 
 While the soak's four long-lived clients were open, the bytes in use grew from 71 MB to about 91 MB, which the check after `close` could not see. [Bounded caches](memory-of-open-clients.md) cause that, and the soak now limits it too.
 
+After the fixes of K1811 to K1824, the soak also stops services from handlers, consumers and cancel callbacks. Five minutes with a heap of 96 MiB had 84,000 complete gathers, 10,000 cancellations, 1,600 stops and 1,600 closes
+from callbacks, and 177 restarts. `FullHeapSoak` fills a heap of 32 MiB again and again; five minutes had 46,000 verified replies and 431 failed gathers. Neither had a crash, a hang, a wrong byte or a leak.
+An earlier run of the second led to [K2150](bugs/bug-2150-java-full-heap-keeps-worker.md).
+
 ## Lucene
 
 Equal scores need a phase before the top hits, which sums the term statistics of all shards. With each shard's own statistics, all three tests of the example fail. Fuzzy queries are off, because each shard would expand them to other terms.

@@ -108,9 +108,11 @@ class MemoryLimitTest extends ClusterFixture {
         request.reply(new byte[0]);
       });
       GatherOptions options = new GatherOptions("local").shards(new int[] {0}).timeout(TIMEOUT);
+      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
       waitUntilDone(client.gather(options));
-      if (!client.gather(options.shardIds(1)).join().isComplete()) {
-        throw new AssertionError("the service has lost its worker");
+      if (System.nanoTime() >= deadlineNanos
+          || !client.gather(options.shardIds(1)).join().isComplete()) {
+        throw new AssertionError("the request has kept its worker");
       }
     }
 
