@@ -16,7 +16,7 @@ The second pass of `TryFailOver` excludes those replicas. In three traced runs w
 **Fix.** A silence or a delay is only a suspicion, and a replica's error states what the call did there. So any error other than that of a crashed process removes the replica from `crashed_replicas`.
 The exception is a node that has just restarted, since it cannot know whether the call killed its last incarnation.
 
-**What remains.** On a loaded machine, 4 of 42 runs failed, and each of the two that were traced failed one shard, as in 0.6.0. That call was with gRPC when the first server stopped, so its host retains the error
-and does not run it twice. The second pass then gets that error again.
+**The last shard.** After that fix, 4 of 42 runs on a loaded machine still failed one shard, as in 0.6.0, and later 2 of 12. The first server had dropped that call unstarted, with gRPC's `CANCELLED`. Its host retained the error,
+and the second pass got it again. The bridge now declines such a call, as it does one that it has not sent. A handler that itself returns exactly that status can therefore run twice on one host.
 
-**Tests.** `FailoverTest.CallsThatLeftAStalledReplicaReturnAfterItsRestart` had 113 of 400 replies before the fix. Script: `connectors/grpc_rolling_restart_fails_queued_calls`, which depends on timing.
+**Tests.** `FailoverTest.CallsThatLeftAStalledReplicaReturnAfterItsRestart` had 113 of 400 replies before the fix. `test_dropped_call_runs_on_its_host_in_the_second_pass` covers the last shard. Script: `connectors/grpc_rolling_restart_fails_queued_calls`, which depends on timing.

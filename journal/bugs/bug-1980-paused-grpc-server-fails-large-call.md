@@ -12,6 +12,6 @@ Severity: failed queries
 Linux also applies that timeout to a zero window, even if every probe is acknowledged. A request above the server's socket buffer causes one.
 
 **Fix.** Keepalives fail an idle connection. Once a second, the pool reads `TCP_INFO` and aborts a connection whose data or window probes are unacknowledged, with no ACK for 8 s.
-Cost: that wakeup. Window probes back off, so a server that vanishes during a zero window can take minutes to detect.
+Cost: that wakeup. Window probes back off, so a server that vanishes during a zero window needs [another check](bug-1835-grpc-vanished-server-stays-registered.md).
 
 **Tests.** `BackendTargetTest.ConnectionFailsOnlyIfTheServerAcknowledgesNothing`. Script: `connectors/grpc_paused_server_fails_large_call`.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: other
-Remaining: A long gRPC status is still truncated before the deadline if its bridge stores 96 MiB of later ones before it is fetched.
+Remaining: A long gRPC status is still truncated before the deadline if its bridge holds 96 MiB of later ones that are not fetched either.
 
 **Found by** the independent, model-run test of the clients.
 
@@ -11,9 +11,12 @@ Remaining: A long gRPC status is still truncated before the deadline if its brid
 **Cause.** A shard's bridge kept only its latest 1,024 long statuses, whatever their size.
 
 **Fix.** It keeps each until 5 s after its deadline, within 96 MiB. That is about 200,000 statuses of this size, or 1,024 of the largest.
-The manual lists the limit.
+The manual lists the limit. Statuses that have been fetched are evicted first, so the callers that keep up cannot displace those of a suspended one.
+
+**Why the rest is not fixed.** A suspended caller can leave any amount unfetched, and memory is finite. At the limit the bridge can only truncate a status, fail a call, or start no call until that caller returns.
+Truncation keeps the code and the start of the message, and is marked. The other two would let one caller stop the service for all.
 
 **Cost.** A bridge can use that much memory with small statuses too.
 
-**Tests.** `test_many_long_statuses_wait_for_their_fetch` fails without the fix. Script: `connectors/grpc_status_lost_in_burst`.
+**Tests.** `test_many_long_statuses_wait_for_their_fetch` and `test_fetched_statuses_do_not_evict_one_that_waits` fail without the fix. Script: `connectors/grpc_status_lost_in_burst`.
 `connectors/grpc_large_statuses_lost_in_burst` shows what remains, and is expected to fail.

@@ -125,11 +125,10 @@ BackendConnection::BackendConnection(ipc::Descriptor socket, std::string authori
   WriteOutput();
 }
 
-Result<std::unique_ptr<BackendConnection>> BackendConnection::Open(const BackendTarget& target,
+Result<std::unique_ptr<BackendConnection>> BackendConnection::Open(ipc::Descriptor socket,
+                                                                   std::string authority,
                                                                    Time deadline) {
-  Result<ipc::Descriptor> socket = target.Connect(deadline);
-  if (!socket) return tl::unexpected(socket.error());
-  auto connection = std::make_unique<BackendConnection>(std::move(*socket), target.GetAuthority());
+  auto connection = std::make_unique<BackendConnection>(std::move(socket), std::move(authority));
   while (!connection->has_settings_ && connection->AcceptsCalls() &&
          ipc::WaitForSocket(connection->GetSocket(), POLLIN, deadline))
     connection->HandleSocketEvents();
@@ -157,7 +156,10 @@ void BackendConnection::StartCall(const BackendRequest& request) {
   stream_id_ =
       nghttp2_submit_request(session_, nullptr, headers.data(), headers.size(), &provider, nullptr);
   if (stream_id_ < 0) return Fail({{grpc::INTERNAL, nghttp2_strerror(stream_id_)}});
-  if (!WriteOutput() && result_) result_->is_unprocessed = true;
+  if (WriteOutput()) return;
+  BackendResult result = MakeClosedResult();
+  result.is_unprocessed = true;
+  Fail(std::move(result));
 }
 
 void BackendConnection::CancelCall(const grpc::Status& status) {
@@ -194,7 +196,7 @@ void BackendConnection::HandleSocketEvents() {
 }
 
 bool BackendConnection::WriteOutput() {
-  for (bool has_written = false; !has_failed_; has_written = true) {
+  for (bool has_written = false; !has_failed_ && !has_write_failed_; has_written = true) {
     for (const uint8_t* data = nullptr; output_.size() < kSocketBatchBytes;) {
       const ssize_t size = nghttp2_session_mem_send(session_, &data);
       if (size < 0) Fail({{grpc::INTERNAL, nghttp2_strerror(static_cast<int>(size))}});
@@ -205,7 +207,8 @@ bool BackendConnection::WriteOutput() {
     const ssize_t size = send(socket_.Get(), output_.data(), output_.size(), MSG_NOSIGNAL);
     if (size < 0 && errno == EAGAIN) break;
     if (size < 0) {
-      Fail(MakeClosedResult());
+      has_write_failed_ = true;
+      output_.clear();
       return has_written;
     }
     output_.erase(0, size);

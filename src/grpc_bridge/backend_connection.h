@@ -17,8 +17,8 @@ namespace coflow {
 class BackendConnection {
  public:
   // Returns once the server has sent its settings.
-  static Result<std::unique_ptr<BackendConnection>> Open(const BackendTarget& target,
-                                                         Time deadline);
+  static Result<std::unique_ptr<BackendConnection>> Open(ipc::Descriptor socket,
+                                                         std::string authority, Time deadline);
   BackendConnection(ipc::Descriptor socket, std::string authority);
   BackendConnection(const BackendConnection&) = delete;
   BackendConnection& operator=(const BackendConnection&) = delete;
@@ -35,7 +35,8 @@ class BackendConnection {
 
   // False after a failure or a GOAWAY frame.
   [[nodiscard]] bool AcceptsCalls() const {
-    return !has_failed_ && nghttp2_session_check_request_allowed(session_) != 0;
+    return !has_failed_ && !has_write_failed_ &&
+           nghttp2_session_check_request_allowed(session_) != 0;
   }
   [[nodiscard]] bool HasOutput() const { return !output_.empty(); }
   [[nodiscard]] int GetSocket() const { return socket_.Get(); }
@@ -56,6 +57,7 @@ class BackendConnection {
   std::string output_;
   bool has_settings_ = false;
   bool has_failed_ = false;
+  bool has_write_failed_ = false;  // The socket can still hold the running call's response.
 
   int32_t stream_id_ = 0;  // Of the running call; 0 without one.
   std::string request_data_;

@@ -162,7 +162,11 @@ void BackendPool::RunReader() {
     if (is_stopping_) return;
     if (const Time now = Clock::now(); now >= check_time) {
       check_time = now + kBackendAckCheckInterval;
-      for (const auto& [socket, slot] : slots_) AbortIfUnacknowledged(socket);
+      for (const auto& [socket, slot] : slots_) {
+        AbortIfUnacknowledged(socket);
+        has_silent_connection_ = has_silent_connection_ || IsConnectionSilent(socket);
+      }
+      if (has_silent_connection_) connection_needed_.notify_one();
     }
     for (int index = 0; index < event_count; ++index) {
       const auto slot = slots_.find(events[index].data.fd);
@@ -174,22 +178,38 @@ void BackendPool::RunReader() {
   }
 }
 
-// Attempts follow each other at once only while they succeed and calls wait.
+// Attempts follow each other at once only while they succeed and calls wait. An attempt also shows
+// whether the server of a silent connection is lost.
 void BackendPool::RunConnector() {
   bool has_failed = false;
   for (Time retry_time;;) {
     std::unique_lock lock(mutex_);
+    const auto needs_connection = [&] { return !waiting_calls_.empty() || !HasUsableConnection(); };
     connection_needed_.wait(
-        lock, [&] { return is_stopping_ || !waiting_calls_.empty() || !HasUsableConnection(); });
+        lock, [&] { return is_stopping_ || has_silent_connection_ || needs_connection(); });
     connection_needed_.wait_until(
         lock, retry_time, [&] { return is_stopping_ || (!has_failed && !waiting_calls_.empty()); });
     if (is_stopping_) return;
+    const bool is_only_probe = std::exchange(has_silent_connection_, false) && !needs_connection();
     lock.unlock();
-    auto connection = BackendConnection::Open(target_, Clock::now() + kBackendConnectTimeout);
+    const Time deadline = Clock::now() + kBackendConnectTimeout;
+    bool is_host_reachable = false;
+    auto connection = target_.Connect(deadline).and_then([&](ipc::Descriptor socket) {
+      is_host_reachable = true;
+      return BackendConnection::Open(std::move(socket), target_.GetAuthority(), deadline);
+    });
     has_failed = !connection;
     retry_time = Clock::now() + kBackendReconnectInterval;
     lock.lock();
-    if (connection) AddConnection(std::move(*connection));
+    // The kernel of a paused server still accepts connections, and its calls may yet succeed.
+    bool has_aborted = false;
+    for (const auto& [socket, slot] : slots_) {
+      const bool is_useless = !is_host_reachable || (connection && !slot.call);
+      if (!is_useless || !IsConnectionSilent(socket)) continue;
+      AbortConnection(socket);
+      has_aborted = true;
+    }
+    if (connection && (!is_only_probe || has_aborted)) AddConnection(std::move(*connection));
     const auto state =
         HasUsableConnection() ? BackendState::kReachable : BackendState::kUnreachable;
     if (state_.exchange(state) != state) ipc::SignalEvent(state_event_.Get());

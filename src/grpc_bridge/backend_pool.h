@@ -77,6 +77,7 @@ class BackendPool {
   std::mutex mutex_;
   std::condition_variable connection_needed_;
   bool is_stopping_ = false;
+  bool has_silent_connection_ = false;  // Since the last attempt to connect.
   uint64_t generation_ = 0;
   std::map<int, Slot> slots_;      // By socket.
   std::vector<int> idle_sockets_;  // The last one was used last.

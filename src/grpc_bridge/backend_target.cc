@@ -41,19 +41,31 @@ Result<ipc::Descriptor> ConnectTcpSocket(const SocketAddress& address, Time dead
   return connection;
 }
 
+// All zero for a Unix socket.
+tcp_info GetTcpInfo(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info : tcp_info{};
+}
+
 }  // namespace
 
 void AbortIfUnacknowledged(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
+  const tcp_info info = GetTcpInfo(socket);
   // The times are ages in milliseconds. Window probes back off, so an old ACK alone proves nothing.
   const bool has_unacknowledged_data = info.tcpi_last_data_sent >= kMaxBackendRttMs &&
                                        info.tcpi_last_data_sent < info.tcpi_last_ack_recv &&
                                        info.tcpi_unacked > 0;
-  if (info.tcpi_last_ack_recv < kBackendAckTimeoutMs ||
-      (!has_unacknowledged_data && info.tcpi_probes < kBackendProbeCount))
-    return;
+  if (info.tcpi_last_ack_recv >= kBackendAckTimeoutMs &&
+      (has_unacknowledged_data || info.tcpi_probes >= kBackendProbeCount))
+    AbortConnection(socket);
+}
+
+bool IsConnectionSilent(int socket) {
+  return GetTcpInfo(socket).tcpi_last_ack_recv >= kBackendAckTimeoutMs;
+}
+
+void AbortConnection(int socket) {
   const linger discard_on_close{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &discard_on_close, sizeof discard_on_close);
   shutdown(socket, SHUT_RDWR);

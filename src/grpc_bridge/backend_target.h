@@ -26,5 +26,9 @@ class BackendTarget {
 // Shuts down a TCP `socket` whose server has stopped acknowledging data or window probes, which
 // keepalives do not detect. Call it periodically. It ignores a Unix socket.
 void AbortIfUnacknowledged(int socket);
+// Whether a TCP `socket` has had no ACK for as long. Its server is then lost, or its window has
+// been full for so long that the kernel seldom probes it.
+bool IsConnectionSilent(int socket);
+void AbortConnection(int socket);
 
 }  // namespace coflow

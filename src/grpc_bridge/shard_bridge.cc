@@ -236,7 +236,8 @@ void ShardBridge::AnswerCall(const Request& request, const BackendResult& result
   if (result.status.ok()) return request.Reply(result.message);
   Error error =
       status_encoder_.EncodeStatus(result.status, request.GetCallerUid(), request.GetDeadline());
-  result.is_unprocessed ? request.Decline(std::move(error)) : request.Fail(std::move(error));
+  const bool has_not_run = result.is_unprocessed || IsDroppedCall(result.status);
+  has_not_run ? request.Decline(std::move(error)) : request.Fail(std::move(error));
 }
 
 }  // namespace coflow

@@ -20,12 +20,6 @@ constexpr size_t kMaxLongStatusBytes = 96 << 20;
 // A bridge fetches a status at once. A library's caller, or one that has failed over, never does.
 constexpr Duration kFetchTimeout = std::chrono::seconds(5);
 
-// A server on gRPC's C core gives this status to the calls that it drops unstarted at its shutdown.
-bool IsDroppedCall(const grpc::Status& status) {
-  return status.error_code() == grpc::CANCELLED && status.error_message() == "CANCELLED" &&
-         status.error_details().empty();
-}
-
 ErrorCode ConvertToErrorCode(const grpc::Status& status) {
   if (IsDroppedCall(status)) return ErrorCode::kUnavailable;
   switch (status.error_code()) {
@@ -116,6 +110,11 @@ std::optional<DecodedStatus> ParseGrpcStatus(absl::string_view text) {
 
 }  // namespace
 
+bool IsDroppedCall(const grpc::Status& status) {
+  return status.error_code() == grpc::CANCELLED && status.error_message() == "CANCELLED" &&
+         status.error_details().empty();
+}
+
 std::string GetStatusServiceName(uint64_t process_id) {
   return fmt::format("{}{}", kStatusServicePrefix, process_id);
 }
@@ -136,6 +135,15 @@ Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_ui
   if (text.size() > kMaxInlineStatusBytes) {
     const std::lock_guard lock(mutex_);
     long_status_bytes_ += text.size();
+    // A fetch is seldom repeated, because the node retains its reply.
+    while (!fetched_indexes_.empty() &&
+           (long_status_bytes_ > kMaxLongStatusBytes || fetched_indexes_.front() < first_index_)) {
+      if (const uint64_t index = fetched_indexes_.front(); index >= first_index_) {
+        long_status_bytes_ -=
+            std::exchange(long_statuses_[index - first_index_].text, {}).GetText().size();
+      }
+      fetched_indexes_.pop_front();
+    }
     while (!long_statuses_.empty() &&
            (long_status_bytes_ > kMaxLongStatusBytes ||
             long_statuses_.front().deadline < Clock::now() - kFetchTimeout)) {
@@ -157,13 +165,16 @@ void StatusEncoder::AnswerFetch(const Request& request) {
   std::unique_lock lock(mutex_);
   uint64_t index = 0;
   if (!absl::SimpleAtoi(index_text, &index) || index - first_index_ >= long_statuses_.size() ||
-      long_statuses_[index - first_index_].caller_uid != request.GetCallerUid()) {
+      long_statuses_[index - first_index_].caller_uid != request.GetCallerUid() ||
+      long_statuses_[index - first_index_].text.GetText().empty()) {
     lock.unlock();
     return request.Fail(
         {ErrorCode::kNotFound, fmt::format("no status has index {:?}", index_text)});
   }
   const Buffer text = long_statuses_[index - first_index_].text;
-  long_statuses_[index - first_index_].fetch_deadline = Time::min();
+  if (std::exchange(long_statuses_[index - first_index_].fetch_deadline, Time::min()) !=
+      Time::min())
+    fetched_indexes_.push_back(index);
   status_fetched_.notify_all();
   lock.unlock();
   request.Reply(text);

@@ -22,6 +22,9 @@ struct StatusId {
   uint64_t index = 0;
 };
 
+// A server on gRPC's C core gives this status to the calls that it drops unstarted at its shutdown.
+bool IsDroppedCall(const grpc::Status& status);
+
 std::string GetStatusServiceName(uint64_t process_id);
 
 struct DecodedStatus {
@@ -49,7 +52,7 @@ class StatusEncoder {
  private:
   struct LongStatus {
     uint32_t caller_uid = 0;
-    Buffer text;
+    Buffer text;          // Empty once it has been evicted.
     Time deadline;        // Of its call.
     Time fetch_deadline;  // Time::min() once it has been fetched.
   };
@@ -59,6 +62,7 @@ class StatusEncoder {
   std::condition_variable status_fetched_;
   std::deque<LongStatus> long_statuses_;  // Their indexes are consecutive.
   uint64_t first_index_ = 0;
+  std::deque<uint64_t> fetched_indexes_;  // These are evicted first.
   size_t long_status_bytes_ = 0;
 };
 

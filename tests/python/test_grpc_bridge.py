@@ -1,6 +1,7 @@
 """coflow-grpc between stock Python gRPC clients and servers, on real daemons."""
 
 import concurrent.futures
+import functools
 import importlib
 import os
 import pathlib
@@ -619,6 +620,21 @@ def test_call_that_a_stopping_server_drops_fails_over(deployment: Deployment) ->
     assert [result.reply for result in results] == [b"query"] * 16
 
 
+def test_dropped_call_runs_on_its_host_in_the_second_pass(deployment: Deployment) -> None:
+    drop_call = make_failing_handler(Code.CANCELLED, "CANCELLED", b"", [])
+    dropped_hosts = set()
+
+    def drop_first_call(host: int, request: bytes, context: Any) -> bytes:
+        if host not in dropped_hosts:
+            dropped_hosts.add(host)
+            drop_call(request, context)
+        return request
+
+    for host in (1, 2):
+        deployment.backends[host].handler = functools.partial(drop_first_call, host)
+    assert deployment.gather([[1, 2]], request=b"query")[0][0].reply == b"query"
+
+
 def test_new_server_is_registered_while_the_old_one_finishes_a_call(deployment: Deployment) -> None:
     handler = deployment.backends[1].handler = BlockingHandler()
     stream = deployment.start_gather([[1]], request=b"query")
@@ -698,6 +714,19 @@ def test_many_long_statuses_wait_for_their_fetch(
     process_id, index = str(replies[0].error).split("id=")[1].split(":")[0].split(".")
     (fetched,) = lead.gather(f"grpc-status#{process_id}", [1], index.encode(), timeout=60)
     assert fetched.error is None and bytes(fetched.payload).endswith(message.encode())
+
+
+def test_fetched_statuses_do_not_evict_one_that_waits(
+    deployment: Deployment, lead: coflow.Client
+) -> None:
+    deployment.backends[1].handler = make_failing_handler(Code.ABORTED, "", bytes(65_536), [])
+    metadata = {"coflow-grpc-method": METHOD}
+    (reply,) = lead.gather("search", [1], timeout=60, metadata=metadata)
+    for _ in range(12):  # 100 MiB, with the encoding.
+        deployment.gather([[1]] * 100)
+    process_id, index = str(reply.error).split("id=")[1].split(":")[0].split(".")
+    (fetched,) = lead.gather(f"grpc-status#{process_id}", [1], index.encode(), timeout=60)
+    assert fetched.error is None
 
 
 @pytest.mark.parametrize(
