@@ -144,6 +144,7 @@ std::shared_ptr<const ReplyLog> SimulatedHost::Submit(ClientRequest request) {
 void SimulatedHost::StopClient() {
   if (!session_) return;
   session_.reset();
+  registration_locks_.clear();
   admission_gates_.clear();
   if (node_) {
     pending_requests_.push_back({.handle = {client_id_, 0}});
@@ -164,6 +165,21 @@ void SimulatedHost::ConnectClient() {
   session_->SetHost(node_id_);
   session_->SetDaemonBootId(boot_id_);
   if (node_) session_->HandleConnect(GetLocalTime());
+}
+
+void SimulatedHost::SetRegistrationLocks(const RegistrationLocks& locks) {
+  registration_locks_ = locks;
+  if (node_ && awaits_renewals_) Wake();
+}
+
+void SimulatedHost::CheckRenewals() {
+  PendingRenewals renewals = PendingRenewals::kNone;
+  for (const auto& [kind, boot_id] : registration_locks_) {
+    if (boot_id != boot_id_) renewals = std::max(renewals, kind);
+  }
+  awaits_renewals_ = renewals != PendingRenewals::kNone;
+  has_only_messages_ = false;
+  node_->SetPendingRenewals(GetLocalTime(), renewals);
 }
 
 void SimulatedHost::StartPayloadRead(const std::shared_ptr<PayloadRead>& read) {
@@ -292,6 +308,7 @@ Result<> SimulatedHost::StartNode() {
   boot_id_ = node_options.boot_id;
   node_ = std::make_unique<Node>(std::move(node_options), static_cast<Environment&>(*this),
                                  store_.get(), *policy_, GetLocalTime());
+  CheckRenewals();
   if (std::exchange(is_powered_off_, false)) StartClient();
   ConnectClient();
   Wake();
@@ -429,6 +446,7 @@ void SimulatedHost::RunDaemon() {
   next_poll_time_ = queue_.GetTime() + std::max(options_.poll_interval, Duration(1));
   const Time now = GetLocalTime();
   const Duration earlier_cpu_time = cpu_time_;
+  if (awaits_renewals_) CheckRenewals();
   disk_.RunCompletions();
   for (PendingRequest& pending : pending_requests_) {
     if (pending.request) {

@@ -174,6 +174,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
     if (options_.on_outcome) options_.on_outcome(id_, record);
   }
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
+  void SetRegistrationLocks(const RegistrationLocks& locks) override;
+  // As NodeRuntime::CheckRenewals.
+  void CheckRenewals();
   void Receive(SimulatedDatagram* datagram) override;
 
   // Replaces the host's cluster file, and reloads it if the daemon runs.
@@ -256,6 +259,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   ClientId client_id_ = 0;
   Alarm client_alarm_;
+  RegistrationLocks registration_locks_;
+  bool awaits_renewals_ = false;
   std::unique_ptr<ClientSession> session_;
   NodeMetrics earlier_counters_;
 };

@@ -8,6 +8,7 @@
 #include "base/options.h"
 #include "client/admin_client.h"
 #include "ipc/time_namespace.h"
+#include "ipc/registration_locks.h"
 
 namespace coflow {
 namespace {
@@ -540,6 +541,11 @@ Result<ipc::Descriptor> DaemonConnection::ConnectSocket() {
       [weak_self = weak_from_this()](std::span<ipc::ReplyMessage> messages) {
         if (const auto self = weak_self.lock()) self->HandleLocalReplies(messages);
       });
+}
+
+void DaemonConnection::SetRegistrationLocks(const RegistrationLocks& locks) {
+  if (!local_node_)
+    registration_locks_ = ipc::AcquireRegistrationLocks(socket_path_.Resolve(), locks);
 }
 
 void DaemonConnection::Reconnect() {

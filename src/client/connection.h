@@ -125,6 +125,7 @@ class DaemonConnection final : public EventHandler,
   void HandleTimeout() override;
   void ListHotState(CacheLineList& list) override;
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
+  void SetRegistrationLocks(const RegistrationLocks& locks) override;
   void AcceptSubmissions();
   void WriteBacklog();
   void WriteBulkBurst();  // Needs the writer.
@@ -196,6 +197,7 @@ class DaemonConnection final : public EventHandler,
   // Used only by the loop's thread.
   ClientSession session_;
   std::shared_ptr<ipc::Descriptor> socket_;  // Null while detached.
+  ipc::Descriptor registration_locks_;
   ipc::FrameReader reader_;
   struct ChannelSetup {
     uint64_t progress_count = 0;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "base/registration_locks.h"
 #include "base/requests.h"
 #include "base/units.h"
 
@@ -14,6 +15,8 @@ class SessionTransport {
   virtual ~SessionTransport() = default;
   // Called only while connected. It must not call back into the session.
   virtual void SendRequest(uint64_t request_id, const ClientRequest& request) = 0;
+  // Replaces the locks that the node's next incarnation can see.
+  virtual void SetRegistrationLocks(const RegistrationLocks& /*locks*/) {}
 };
 
 // Called once for each reply to a request. An Error is always the last call.

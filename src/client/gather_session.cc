@@ -44,14 +44,16 @@ void GatherSession::Retire(uint64_t request_id) {
   const auto position = services_.find(request_id);
   if (position == services_.end()) return;
   position->second.is_retired = true;
+  UpdateRegistrationLocks();
   SetTimer(request_id, position->second.timeout, kNever);
   if (is_connected_) transport_.SendRequest(request_id, RetireRequest{});
 }
 
 void GatherSession::RecordUpdate(const ServiceUpdateRequest& request) {
   const auto position = services_.find(request.registration_id);
-  if (position != services_.end())
-    ApplyUpdate(request.update, std::get<ServeRequest>(position->second.request));
+  if (position == services_.end()) return;
+  ApplyUpdate(request.update, std::get<ServeRequest>(position->second.request));
+  UpdateRegistrationLocks();
 }
 
 void GatherSession::Stop(Time now, uint64_t request_id) {
@@ -205,7 +207,12 @@ void GatherSession::HandleServiceReply(Time now, ServiceMap::iterator position, 
     return SetTimer(request_id, service.timeout, now + kRenewalRetryDelay);
   }
   service.has_had_call |= std::holds_alternative<ServiceCall>(reply);
-  if (std::holds_alternative<Done>(reply) && std::exchange(service.was_registered, true)) return;
+  if (std::holds_alternative<Done>(reply)) {
+    service.confirmed_boot_id = daemon_boot_id_;
+    const bool is_renewal = std::exchange(service.was_registered, true);
+    UpdateRegistrationLocks();
+    if (is_renewal) return;
+  }
   deliveries_.push_back({service.handler, std::move(reply)});
 }
 
@@ -263,6 +270,20 @@ void GatherSession::FinishService(ServiceMap::iterator position, NodeReply reply
   SetTimer(position->first, position->second.timeout, kNever);
   deliveries_.push_back({std::move(position->second.handler), std::move(reply)});
   services_.erase(position);
+  UpdateRegistrationLocks();
+}
+
+void GatherSession::UpdateRegistrationLocks() {
+  RegistrationLocks locks;
+  for (const auto& [request_id, service] : services_) {
+    if (!service.was_registered || service.is_retired) continue;
+    const bool has_shard_ids = !std::get<ServeRequest>(service.request).options.shard_ids.empty();
+    locks.emplace(has_shard_ids ? PendingRenewals::kWithShardIds : PendingRenewals::kWithoutShardIds,
+                  service.confirmed_boot_id);
+  }
+  if (locks == registration_locks_) return;
+  registration_locks_ = std::move(locks);
+  transport_.SetRegistrationLocks(registration_locks_);
 }
 
 void GatherSession::SetTimer(uint64_t request_id, Time& timeout, Time new_timeout) {

@@ -78,6 +78,7 @@ class GatherSession {
     ClientRequest request;
     ReplyHandler handler;
     bool was_registered = false;
+    BootId confirmed_boot_id = 0;  // Of the last incarnation that has confirmed it.
     bool has_had_call = false;
     bool is_retired = false;  // It is not renewed.
     // Before the first registration, when it fails; later, when a refused renewal is repeated.
@@ -100,6 +101,7 @@ class GatherSession {
   void EndGather(Time now, GatherMap::iterator position, MissReason reason);
   void FinishGather(GatherMap::iterator position, NodeReply reply);
   void FinishService(ServiceMap::iterator position, NodeReply reply);
+  void UpdateRegistrationLocks();
   void SetTimer(uint64_t request_id, Time& timeout, Time new_timeout);
 
   Duration reconnect_timeout_;
@@ -113,6 +115,7 @@ class GatherSession {
   VersionHistory version_history_;
   GatherMap gathers_;
   ServiceMap services_;
+  RegistrationLocks registration_locks_;
   absl::btree_set<std::pair<Time, uint64_t>> timers_;
 };
 

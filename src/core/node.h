@@ -7,6 +7,7 @@
 #pragma once
 
 #include "base/options.h"
+#include "base/registration_locks.h"
 #include "base/working_set.h"
 #include "core/counters.h"
 #include "core/directory/directory_page.h"
@@ -64,6 +65,9 @@ class Node {
   // For a joiner: `seed` has answered a JoinRequest, and the driver has its address. Report the
   // first seeds before the first Poll; without one, this host starts a new cluster.
   void HandleSeed(Time now, HostId seed);
+  // What the processes of earlier incarnations have yet to renew. Call it before the first Poll,
+  // and after each change.
+  void SetPendingRenewals(Time now, PendingRenewals renewals);
   // An id for a host that joins at `address`; absent if nearly all are taken. See ComputeJoinerId.
   std::optional<HostId> OfferId(Time now, std::string_view address, uint64_t first_attempt);
   // A few hosts that are probably running, as the seeds of the node that replaces this one.

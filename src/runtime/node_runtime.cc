@@ -11,6 +11,7 @@
 #include "runtime/log.h"
 #include "runtime/process.h"
 #include "store/directory_id.h"
+#include "ipc/registration_locks.h"
 
 namespace coflow {
 namespace {
@@ -188,10 +189,20 @@ Result<> NodeRuntime::StartNode() {
   now_ = Clock::now();
   node_.emplace(std::move(*node_options), static_cast<Environment&>(*this), store_.get(), *policy_,
                 now_);
+  if (!options_.socket_path.empty()) CheckRenewals();
   if (const auto seed = std::exchange(first_seed_, std::nullopt)) ReportSeed(*seed);
   if (auto failure = store_ ? store_->GetDiskFailure() : std::nullopt)
     return tl::unexpected(std::move(*failure));
   return {};
+}
+
+// A client takes new locks only for this incarnation, so the checks end with the last old one.
+void NodeRuntime::CheckRenewals() {
+  constexpr Duration kRenewalCheckInterval = std::chrono::milliseconds(20);
+  const PendingRenewals renewals = ipc::FindPendingRenewals(options_.socket_path, boot_id_);
+  renewal_check_time_ = renewals == PendingRenewals::kNone ? kNever : now_ + kRenewalCheckInterval;
+  has_only_messages_ = false;
+  node_->SetPendingRenewals(now_, renewals);
 }
 
 Result<> NodeRuntime::OpenClientSocket() {
@@ -287,6 +298,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   }
 
   now_ = Clock::now();
+  if (now_ >= renewal_check_time_) CheckRenewals();
   outcome_history_.AddTimerLateness(node_timeout_, now_);
   lateness_.RecordEvent(node_timeout_, now_);
   node_timeout_ =
@@ -299,7 +311,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   node_->NoteBusyTime(busy_time + link_->TakeExcessBusyTime(busy_time));
   iterations_.RecordIteration(busy_time);
   const Time timeout = std::min(
-      {node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(), CheckDisk(), CheckSeeds()});
+      {node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(), CheckDisk(), CheckSeeds(), renewal_check_time_});
   // A disconnection is an input, which a Poll must follow.
   if (timeout <= end_time || clients_->GetConnectionCount() != connection_count)
     return tasks_.Wake();

@@ -158,6 +158,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Result<> OpenStampLog();
   Result<> OpenNetwork();
   Result<> StartNode();
+  // Tells the node which renewals it must await, and sets `renewal_check_time_`.
+  void CheckRenewals();
   Result<> OpenClientSocket();
   void ServeClients(std::span<const epoll_event> events);
   // Returns when to call it again at the latest.
@@ -254,6 +256,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   bool has_logged_recovery_need_ = false;
   Time disk_check_time_;
   Time seed_check_time_ = kNever;
+  Time renewal_check_time_ = kNever;
   std::unique_ptr<Link> link_;
   Prober prober_;
   std::unique_ptr<StampLogWriter> stamp_log_;

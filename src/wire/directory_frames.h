@@ -52,10 +52,13 @@ struct RecordFrame {
   uint32_t size = 0;        // Of all parts.
   uint32_t part_index = 0;
   Bytes part;
+  // Only for a suspected record with bytes: for how long its host still counts as a member.
+  uint16_t membership_seconds = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(host, version, request_id, size, part_index, part);
+    if (version.state == RecordState::kSuspected && size > 0) codec(membership_seconds);
     const size_t offset = part_index * kRecordPartBytes;
     const bool is_awaited = version.state == RecordState::kAwaited;
     codec.Require(host != kUnknownHost && size <= kMaxRecordBytes &&

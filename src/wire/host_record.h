@@ -54,13 +54,14 @@ struct HostRecord {
   // Its registrations of kAnyVersion take calls by id for every version. With 0.7.0, they take only
   // those for kAnyVersion. A lead must know that before any handshake, so it is no Capability.
   bool matches_any_version = false;
+  bool awaits_renewals = false;  // A running process has shards that `registrations` may lack.
 
   bool operator==(const HostRecord&) const = default;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(name, address, labels.rack, labels.zone, link_kbps, start_unix_seconds, registrations);
-    SerializeFlags(codec, is_joiner, is_stopping, matches_any_version);
+    SerializeFlags(codec, is_joiner, is_stopping, matches_any_version, awaits_renewals);
     codec.Require(link_kbps > 0);
   }
 };

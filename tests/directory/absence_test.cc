@@ -36,6 +36,9 @@ class AbsenceTest : public DirectoryTest {
   void Isolate(size_t index) {
     network->is_blocked = [index](size_t from, size_t to) { return from == index || to == index; };
   }
+  void SetPendingRenewals(size_t index, PendingRenewals renewals) {
+    GetMachine(index).GetMutableNode().SetPendingRenewals(network->GetTime(), renewals);
+  }
   void KillJoiners(int count) {
     for (; count > 0; --count) {
       Machine& joiner = network->AddMachine();
@@ -145,8 +148,8 @@ TEST_F(AbsenceTest, ShardOfALostHostIsUnavailableUntilThatHostGivesItUp) {
   for (const Duration delay : {1min, 11min}) {
     network->RunFor(delay);
     ExpectShardError(GetMachine(0), 2, ErrorCode::kUnavailable);
-    ExpectShardError(GetMachine(0), kUnservedShard, ErrorCode::kNotFound);
-    ExpectShardError(GetMachine(2), kUnservedShard, ErrorCode::kUnavailable);
+    for (const size_t lead : {0, 2})
+      ExpectShardError(GetMachine(lead), kUnservedShard, ErrorCode::kUnavailable);
   }
   Serve(2, {3});
   network->is_blocked = nullptr;
@@ -154,12 +157,12 @@ TEST_F(AbsenceTest, ShardOfALostHostIsUnavailableUntilThatHostGivesItUp) {
   ExpectShardError(GetMachine(0), 2, ErrorCode::kNotFound);
 }
 
-// K1968.
-TEST_F(AbsenceTest, ShardOfALostHostIsAbsentOnceItsReplacementGivesItUp) {
+// K1968. Machine 4 starts later, and learns from its seed when the joiner's membership ends.
+TEST_F(AbsenceTest, SilentJoinerStopsBeingAMemberAndKeepsOnlyItsUnreplacedShards) {
   Start({.listed_count = 3}, 1);
   ServeOwnShards();
   Serve(2, {2, 30});
-  Serve(3, {3, 30});
+  Serve(3, {3, 30, 31});
   network->RunFor(1s);
   GetMachine(3).Kill();
   network->RunFor(20s);
@@ -167,39 +170,103 @@ TEST_F(AbsenceTest, ShardOfALostHostIsAbsentOnceItsReplacementGivesItUp) {
   network->RunFor(1s);
   Serve(1, {1});
   Serve(2, {2});
-  network->RunFor(1s);
+  network->RunFor(9min);
   network->AddMachine().Join(&GetMachine(0));
+  for (const size_t lead : {0, 4})
+    ExpectShardError(GetMachine(lead), kUnservedShard, ErrorCode::kUnavailable);
+  network->RunFor(1min);
   for (const size_t lead : {0, 4}) {
-    ExpectShardError(GetMachine(lead), 3, ErrorCode::kNotFound);
-    ExpectShardError(GetMachine(lead), 30, ErrorCode::kUnavailable);
+    for (const uint64_t shard_id : {uint64_t{3}, uint64_t{30}, kUnservedShard})
+      ExpectShardError(GetMachine(lead), shard_id, ErrorCode::kNotFound);
+    ExpectShardError(GetMachine(lead), 31, ErrorCode::kUnavailable);
   }
 }
 
-// K1954, which is open: the test states the right result, and expects that statement to fail.
-TEST_F(AbsenceTest, KnownBugShardThatACutOffHostTakesOnIsAbsent) {
-  Start({.listed_count = 3});
+// K1954. Machine 2 is listed, and machines 3 and 4 are joiners.
+TEST_F(AbsenceTest, ShardThatACutOffHostTakesOnIsUnavailable) {
+  Start({.listed_count = 3}, 2);
   ServeOwnShards();
-  network->RunFor(1s);
-  Isolate(2);
-  Serve(2, {2, 20});
-  network->RunFor(20s);
-  EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable), "errors");
-  network->is_blocked = nullptr;
-  ASSERT_TRUE(WaitUntilConverged(3s));
-  ExpectCompleteGather(GetMachine(0), {20});
+  for (const size_t index : {2, 3}) {
+    network->RunFor(6s);
+    ExpectShardError(GetMachine(0), 20 + index, ErrorCode::kNotFound);
+    Isolate(index);
+    Serve(index, {index, 20 + index});
+    network->RunFor(6s);
+    for (const size_t lead : {0, 4})
+      ExpectShardError(GetMachine(lead), 20 + index, ErrorCode::kUnavailable);
+    network->is_blocked = nullptr;
+    ASSERT_TRUE(WaitUntilConverged(3s));
+    ExpectCompleteGather(GetMachine(0), {20 + index});
+  }
 }
 
-// K2022, which is open too.
-TEST_F(AbsenceTest, KnownBugShardOfALateProcessIsAbsentAfterAllHostsRestart) {
-  Start({.listed_count = 2});
-  GetMachine(1).Submit(ServeRequest{AddressedNetwork::kService, {.shard_ids = {20}}});
+// What remains of K1954: the test states the right result, and expects that statement to fail.
+TEST_F(AbsenceTest, KnownBugShardOfACutOffHostIsAbsentUntilThatHostIsSuspected) {
+  Start({.listed_count = 3});
+  ServeOwnShards();
   network->RunFor(5s);
+  Isolate(2);
+  Serve(2, {2, 20});
+  EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable), "errors");
+}
+
+TEST_F(AbsenceTest, ListedHostThatHasNeverRespondedMayServeAnyShard) {
+  network.emplace(AddressedNetworkOptions{.listed_count = 3});
+  Isolate(2);
+  Serve(2, {2});
+  network->RunFor(20s);
+  ExpectShardError(GetMachine(0), 2, ErrorCode::kUnavailable);
+  network->is_blocked = nullptr;
+  ASSERT_TRUE(WaitUntilConverged(10s));
+  ExpectCompleteGather(GetMachine(0), {2});
+  ExpectShardError(GetMachine(0), kUnservedShard, ErrorCode::kNotFound);
+}
+
+// K2160.
+TEST_F(AbsenceTest, LeadThatHasBeenPausedKnowsThatItsDirectoryIsOutdated) {
+  Start({.listed_count = 3});
+  ServeOwnShards();
+  network->RunFor(5s);
+  Machine& lead = GetMachine(0);
+  lead.SetPaused(true);
+  network->RunFor(20s);
+  Serve(1, {1, 20});
+  Isolate(0);
+  network->RunFor(5s);
+  network->is_blocked = nullptr;
+  lead.SetPaused(false);
+  ExpectShardError(lead, 20, ErrorCode::kUnavailable);
+  ASSERT_TRUE(WaitUntilConverged(3s));
+  ExpectCompleteGather(lead, {20});
+  ExpectShardError(lead, kUnservedShard, ErrorCode::kNotFound);
+}
+
+// K2022 and K1966. No host has a record of the late process, which has the cluster's only shard.
+TEST_F(AbsenceTest, ShardOfALateProcessIsUnavailableForAsLongAsThatRuns) {
+  Start({.listed_count = 2});
   for (Machine& machine : network->machines) machine.Kill();
   for (Machine& machine : network->machines) machine.StartListed();
-  network->RunFor(2s);
-  ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable);
-  network->RunFor(2s);
-  EXPECT_NONFATAL_FAILURE(ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable), "errors");
+  SetPendingRenewals(1, PendingRenewals::kWithShardIds);
+  for (const Duration delay : {2s, 2s, 60s}) {
+    network->RunFor(delay);
+    for (Machine& lead : network->machines) ExpectShardError(lead, 20, ErrorCode::kUnavailable);
+  }
+  SetPendingRenewals(1, PendingRenewals::kNone);
+  network->RunFor(10ms);
+  for (Machine& lead : network->machines) ExpectShardError(lead, 20, ErrorCode::kNotFound);
+}
+
+// K1966.
+TEST_F(AbsenceTest, LateProcessWithoutShardIdsAffectsOnlyTheCallsOfItsHost) {
+  Start({.listed_count = 2});
+  SetPendingRenewals(1, PendingRenewals::kWithoutShardIds);
+  network->RunFor(1min);
+  EXPECT_THAT(WaitForGather(GatherByHost(GetMachine(0), {0, 1})).errors,
+              ElementsAre(Pair(0, ErrorCode::kNotFound), Pair(1, ErrorCode::kUnavailable)));
+  ExpectShardError(GetMachine(0), kUnservedShard, ErrorCode::kNotFound);
+  SetPendingRenewals(1, PendingRenewals::kNone);
+  EXPECT_THAT(WaitForGather(GatherByHost(GetMachine(0), {1})).errors,
+              ElementsAre(Pair(0, ErrorCode::kNotFound)));
 }
 
 // K2060. The lead gets the new record of machine 1 first, and the earlier one from the joiner.
@@ -212,6 +279,7 @@ TEST_F(AbsenceTest, LeadThatLoadsAnEarlierIncarnationAfterTheNewOneAwaitsItsRene
   Machine& lead = GetMachine(0);
   for (const size_t index : {0, 1}) GetMachine(index).Kill();
   GetMachine(1).StartListed();
+  SetPendingRenewals(1, PendingRenewals::kWithShardIds);
   network->RunFor(1200ms);
   // The changes make the new record outrank the earlier one.
   for (size_t count = 2; count < 8; ++count, network->RunFor(50ms)) Serve(1, MakeShardIds(count));
@@ -222,8 +290,8 @@ TEST_F(AbsenceTest, LeadThatLoadsAnEarlierIncarnationAfterTheNewOneAwaitsItsRene
   ASSERT_TRUE(network->RunUntil([&] { return lead.ListHosts().size() == 3; }, 1s));
   network->is_blocked = nullptr;
   network->RunFor(1s);
-  ExpectShardError(lead, kUnservedShard, ErrorCode::kNotFound);
   ExpectShardError(lead, 20, ErrorCode::kUnavailable);
+  SetPendingRenewals(1, PendingRenewals::kNone);
   network->RunFor(30s);
   ExpectShardError(lead, 20, ErrorCode::kNotFound);
 }
@@ -292,13 +360,14 @@ TEST_F(AbsenceTest, ReplicaOfAnotherVersionDoesNotReplaceALostHost) {
         .errors;
   };
   EXPECT_THAT(gather_shard("v1"), ElementsAre(Pair(0, ErrorCode::kUnavailable)));
-  EXPECT_THAT(gather_shard("v2"), ElementsAre(Pair(0, ErrorCode::kNotFound)));
   // The gather has to choose "v2", but its caller would also take the lost host's version.
   GetMachine(1).Serve({0}, "v2");
   network->RunFor(1s);
   EXPECT_THAT(gather_shard(std::nullopt), ElementsAre(Pair(0, ErrorCode::kUnavailable)));
-  network->RunFor(11min);
-  EXPECT_THAT(gather_shard(std::nullopt), ElementsAre(Pair(0, ErrorCode::kNotFound)));
+  network->is_blocked = nullptr;
+  network->RunFor(5s);
+  EXPECT_THAT(gather_shard("v1"), SizeIs(0));
+  EXPECT_THAT(gather_shard("v2"), ElementsAre(Pair(0, ErrorCode::kNotFound)));
 }
 
 // K2064.
@@ -462,11 +531,11 @@ TEST_F(AbsenceTest, HostThatStartsDuringAPartitionLearnsTheShardsOfTheLostHosts)
   for (const size_t lead : {0, 5}) {
     ExpectShardError(GetMachine(lead), 3, ErrorCode::kUnavailable);
     ExpectShardError(GetMachine(lead), 4, ErrorCode::kUnavailable);
-    ExpectShardError(GetMachine(lead), kUnservedShard, ErrorCode::kNotFound);
   }
   network->is_blocked = nullptr;
   ASSERT_TRUE(WaitUntilConverged(3s)) << DescribeViews();
   ExpectCompleteGather(GetMachine(5), {3, 4});
+  ExpectShardError(GetMachine(5), kUnservedShard, ErrorCode::kNotFound);
 }
 
 // K1781.

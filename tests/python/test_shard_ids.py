@@ -11,7 +11,7 @@ import sys
 import threading
 
 import pytest
-from conftest import wait_until
+from conftest import HOST_COUNT, wait_until
 
 import coflow
 
@@ -34,7 +34,7 @@ def wait_for_texts(client, shard_ids, expected, **options):
     def has_expected_texts():
         try:
             return gather_texts(client, shard_ids, **options)[0] == expected
-        except coflow.NotFoundError:
+        except (coflow.NotFoundError, coflow.UnavailableError):
             return False
 
     wait_until(has_expected_texts)
@@ -89,6 +89,49 @@ def test_registrations_survive_a_restart_of_their_daemon(cluster, lead, senders)
         cluster.kill_host(host)
         cluster.start_host(host)
         wait_for_texts(lead, [2], ["2@v2"])
+
+
+def test_a_paused_process_is_awaited_after_all_daemons_restart(cluster, start_process):
+    """K2022 and K1966. No daemon remembers the registrations, so only their locks show them."""
+    script = f"""
+import os, signal, coflow
+client = coflow.Client({cluster.get_socket_path(1)!r})
+client.serve("search", lambda request: b"", shard_ids=[7])
+client.serve("plain", lambda request: b"")
+if os.fork() == 0:  # The child must not keep the locks.
+    os.read(0, 1)
+    os._exit(0)
+print("serving", flush=True)
+signal.pause()
+"""
+    server = start_process([sys.executable, "-c", script], stdin=subprocess.PIPE)
+    assert server.stdout.readline() == "serving\n"
+    server.send_signal(signal.SIGSTOP)
+    for host_id in range(HOST_COUNT):
+        cluster.kill_host(host_id)
+    for host_id in range(HOST_COUNT):
+        cluster.start_host(host_id)
+    with coflow.Client(cluster.get_socket_path(0)) as client:
+
+        def list_error_types():
+            gathers = [
+                client.gather("search", shard_ids=[7], timeout=TIMEOUT),
+                client.gather("plain", shards=[[1]], timeout=TIMEOUT),
+            ]
+            return [type(reply.error) for gather in gathers for reply in gather]
+
+        # The first gather by id waits for the load, which outlasts a host's first second.
+        for _ in range(2):
+            assert list_error_types() == [coflow.UnavailableError] * 2
+        server.kill()
+        wait_until(lambda: list_error_types() == [coflow.NotFoundError] * 2)
+
+
+def test_a_process_that_has_renewed_its_registration_is_not_awaited(cluster, lead, senders):
+    senders[0].serve("search", describe_request, shard_ids=[7])
+    cluster.restart_host(1)
+    wait_for_texts(lead, [7], ["7@"])
+    wait_until(lambda: "no host serves shard 8" in gather_texts(lead, [8])[0][0])
 
 
 def test_bad_arguments_are_refused(lead):

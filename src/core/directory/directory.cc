@@ -11,6 +11,13 @@ constexpr Duration kDivisionEvidenceLifetime = 5s;
 constexpr size_t kRepeatedDifferenceCount = 4;
 constexpr size_t kDirectoryPageBytes = 32 << 10;
 constexpr BucketSet kAllBuckets = ~BucketSet{0};
+constexpr Duration kMaxHeartbeatInterval = 3 * kDigestInterval;
+
+Error MakeRestartError(const Error& not_found) {
+  return {ErrorCode::kUnavailable,
+          not_found.message +
+              "; that host has restarted, and a process may still renew its registration"};
+}
 
 }  // namespace
 
@@ -43,6 +50,7 @@ void Directory::Activate(std::optional<HostId> source) {
   peers_.AddCapability(Capability::kActiveDirectory);
   for (size_t id = 0; id < services_.options.membership->link_mbps.size(); ++id)
     ExpectHost(static_cast<HostId>(id));
+  last_heartbeat_time_ = services_.now;
   own_record_.Store();
   if (IsGossiping()) HandleLoadChange();
   heartbeat_timer_.SetLazily(services_.now + services_.AddJitter(kDigestInterval));
@@ -82,22 +90,28 @@ void Directory::AddSuccessorsAsSources() {
   }
 }
 
-Error Directory::ExplainAbsence(Error not_found, const ShardQuery& query) {
-  std::string cause;
-  if (const auto lost_host = table_.FindLostReplica(query)) {
-    cause = fmt::format("host {} did until it stopped responding", *lost_host);
-  } else if (const auto host = table_.FindAwaitedReplica(query)) {
-    cause = fmt::format(
-        "host {} did until its node stopped, and the process may still renew its "
-        "registration",
-        *host);
-  } else if (!IsComplete()) {
-    cause = IsLoaded() ? "it is cut off from other hosts" : "it has not loaded its directory";
-  } else if (has_previous_version_ && !has_previous_record_ && HasJustStarted()) {
-    cause = "it has just restarted, and a process may still renew its registration";
-  } else {
-    return not_found;
+// The others may have suspected this host meanwhile, and then have sent it no changes.
+bool Directory::HasBeenPaused() const {
+  return rings_.GetHostCount() > 0 && services_.now > last_heartbeat_time_ + kMaxHeartbeatInterval;
+}
+
+std::string Directory::DescribeUncertainty(const ShardQuery& query) {
+  if (!IsLoaded()) return "it has not loaded its directory";
+  if (const std::optional<HostId> host = table_.FindEarlierReplica(query))
+    return fmt::format("host {} did until it stopped responding or restarted", *host);
+  if (const std::optional<HostId> host = table_.FindUnconfirmedHost()) {
+    return store_.IsLive(*host)
+               ? fmt::format("a process on host {} has yet to renew its registration", *host)
+               : fmt::format("host {} does not respond", *host);
   }
+  if (services_.now < divided_end_time_ || HasBeenPaused())
+    return "it has been cut off from other hosts";
+  return {};
+}
+
+Error Directory::ExplainAbsence(Error not_found, const ShardQuery& query) {
+  const std::string cause = DescribeUncertainty(query);
+  if (cause.empty()) return not_found;
   const std::string_view version = query.version.value_or("");
   return {ErrorCode::kUnavailable,
           fmt::format("host {} knows no host that serves {}service {:?}{} for uid {}; {}",
@@ -107,22 +121,37 @@ Error Directory::ExplainAbsence(Error not_found, const ShardQuery& query) {
                       query.owner_uid, cause)};
 }
 
-// No record has the registrations without shard ids, so only the time since the start covers them.
+// A host of 0.7.0 refuses calls with kNotFound until its processes have renewed them.
+Error Directory::ExplainOutdatedRecord(Error not_found, HostId host, const ShardQuery& query) {
+  const StoredRecord* stored = store_.Find(host);
+  if (host == services_.options.host || stored == nullptr ||
+      stored->version.boot_id == peers_.GetBootId(host)) {
+    return ExplainAbsence(std::move(not_found), query);
+  }
+  return MakeRestartError(not_found);
+}
+
+// The first second and the RenewalTable cover the processes that hold no RegistrationLocks.
 Error Directory::ExplainRefusal(Error not_found, const ShardQuery& query) {
-  const bool may_lack_own_record = query.shard_id && !IsLoaded();
-  if (!may_lack_own_record &&
-      !(HasJustStarted() && (may_have_run_before_ || has_previous_version_)) &&
+  const bool has_just_restarted =
+      may_have_run_before_ && services_.now < services_.node_start_time + kRegistrationRenewalTime;
+  if (pending_renewals_ == PendingRenewals::kNone && !has_just_restarted &&
       !table_.IsRenewalAwaited(services_.options.host, query)) {
     return not_found;
   }
-  return {ErrorCode::kUnavailable,
-          not_found.message +
-              "; that host has just started, and a process may still renew its registration"};
+  return MakeRestartError(not_found);
+}
+
+void Directory::SetPendingRenewals(PendingRenewals renewals) {
+  pending_renewals_ = renewals;
+  if (own_record_.SetAwaitsRenewals(renewals == PendingRenewals::kWithShardIds))
+    is_active_ ? own_record_.Store() : Activate(std::nullopt);
 }
 
 void Directory::HandleIncarnation(HostId peer, bool has_restarted) {
   if (peers_.HasCapability(peer, Capability::kActiveDirectory)) Activate(peer);
   has_restarted ? pusher_.HandleRestart(peer) : loader_.HandleNewPeer(peer);
+  table_.HandleIncarnation(peer);
   if (is_active_) ExpectHost(peer);
   if (services_.options.membership->Contains(peer)) return;
   // Two joiners with one id displace each other's verification, which loses their other frames. So
@@ -216,26 +245,16 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
   const StoredRecord* stored = store_.Find(frame.host);
   if (stored == nullptr && frame.size > 0) {
     if (auto bytes = transport_.AssembleRecord(frame))
-      table_.AddLostRecord(frame.host, frame.version, std::move(*bytes));
+      table_.AddLostRecord(frame, std::move(*bytes));
     return;
   }
-  if (stored == nullptr) return;
-  if (!IsLoaded() && frame.size > 0 && stored->version.boot_id != frame.version.boot_id)
-    HandleEarlierIncarnation(frame);
-  if (!is_pushed) return;
+  if (stored == nullptr || !is_pushed) return;
   if (stored->version == frame.version) {
     // The load has brought it first, and has not passed it on.
     pusher_.QueueRecord(frame.host, origin.peer);
   } else if (frame.host == origin.peer && frame.part_index == 0) {
     CorrectPeer(origin.peer, frame.version);
   }
-}
-
-// Its sender has not seen the restart, and so has no awaited renewals to send.
-void Directory::HandleEarlierIncarnation(const RecordFrame& frame) {
-  const std::optional<std::vector<std::byte>> bytes = transport_.AssembleRecord(frame);
-  if (const std::optional<HostRecord> record = bytes ? DecodeHostRecord(*bytes) : std::nullopt)
-    table_.AwaitRenewals(frame.host, record->registrations, services_.now + kRenewalTimeout);
 }
 
 void Directory::HandleAwaitedRenewals(const RecordFrame& frame) {
@@ -257,10 +276,8 @@ void Directory::HandleAwaitedRenewals(const RecordFrame& frame) {
 
 void Directory::HandleOwnRecord(const RecordVersion& version, Bytes bytes) {
   if (version.boot_id == services_.options.boot_id) return;
-  has_previous_version_ |= version.state == RecordState::kSuspected;
   const std::optional<HostRecord> record = DecodeHostRecord(bytes);
   if (!record) return;
-  has_previous_record_ = true;
   table_.AwaitRenewals(services_.options.host, record->registrations,
                        services_.node_start_time + kRenewalTimeout);
 }
@@ -322,6 +339,8 @@ void Directory::SendDigest(HostId peer, bool is_response) {
 
 void Directory::SendHeartbeat() {
   heartbeat_timer_.SetLazily(services_.now + kDigestInterval);
+  if (HasBeenPaused()) divided_end_time_ = services_.now + kDivisionEvidenceLifetime;
+  last_heartbeat_time_ = services_.now;
   if (!IsGossiping()) return;
   if (rings_.GetHostCount() > 0)
     SendDigest(rings_.GetSuccessor(++heartbeat_count_ % kRingCount), /*is_response=*/false);

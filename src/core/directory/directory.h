@@ -5,6 +5,7 @@
 // a host whose directory is active. It then loads the records from that host, and gossips.
 #pragma once
 
+#include "base/registration_locks.h"
 #include "core/directory/directory_loader.h"
 #include "core/directory/directory_page.h"
 #include "core/directory/id_allocator.h"
@@ -30,6 +31,7 @@ class Directory {
   void SetRegistrationsHidden(bool is_hidden) {
     if (own_record_.SetHidden(is_hidden) && is_active_) own_record_.Store();
   }
+  void SetPendingRenewals(PendingRenewals renewals);
   // The registrations stay, but leads prefer the versions that running hosts serve.
   void AnnounceStopping() {
     own_record_.SetStopping();
@@ -63,14 +65,11 @@ class Directory {
   [[nodiscard]] Time GetLoadDeadline() const {
     return IsLoaded() ? Time::min() : loader_.GetWaitDeadline();
   }
-  // The directory is loaded, and not known to be a part of a divided one.
-  [[nodiscard]] bool IsComplete() const {
-    return IsLoaded() && services_.now >= divided_end_time_ &&
-           !table_.IsCutOff(loader_.GetListedPeerCount());
-  }
-  // For a look-up without a result: returns `not_found` if no host serves the shard, and
-  // kUnavailable if that is unknown.
+  // For a look-up without a result: returns `not_found` if this host has a live and complete record
+  // of every member, and kUnavailable otherwise.
   Error ExplainAbsence(Error not_found, const ShardQuery& query);
+  // The same after `host` has refused a call for a shard that its record lists.
+  Error ExplainOutdatedRecord(Error not_found, HostId host, const ShardQuery& query);
   // The same for a call that no registration of this host takes.
   Error ExplainRefusal(Error not_found, const ShardQuery& query);
 
@@ -128,14 +127,12 @@ class Directory {
   void ExpectHost(HostId host);
   // Sends digests to a few hosts of the cluster file that may still be inactive.
   void ActivateListedHosts();
-  // For a record that arrives during the load, after that of its host's later incarnation.
-  void HandleEarlierIncarnation(const RecordFrame& frame);
   void HandleAwaitedRenewals(const RecordFrame& frame);
   // Learns from a record with this host's id what an earlier incarnation has served.
   void HandleOwnRecord(const RecordVersion& version, Bytes bytes);
-  [[nodiscard]] bool HasJustStarted() const {
-    return services_.now < services_.node_start_time + kRegistrationRenewalTime;
-  }
+  // Why the directory may lack the shard; empty if it is certain that no host serves it.
+  std::string DescribeUncertainty(const ShardQuery& query);
+  [[nodiscard]] bool HasBeenPaused() const;
   void HandlePullEnd(PullResult result);
   void HandleLoadChange();
   void AddSuccessorsAsSources();
@@ -163,13 +160,12 @@ class Directory {
   IdAllocator id_allocator_{services_, store_};
   DirectoryLoader loader_;
   const bool may_have_run_before_;
-  // A host of 0.7.0 sends the suspected record of an earlier incarnation without its bytes.
-  bool has_previous_version_ = false;
-  bool has_previous_record_ = false;
+  PendingRenewals pending_renewals_ = PendingRenewals::kNone;
   bool is_active_ = false;
   Time divided_end_time_ = Time::min();  // Until then, a peer is known to have missing records.
   HostId load_source_ = kUnknownHost;    // The last host that has shown an active directory.
   size_t heartbeat_count_ = 0;
+  Time last_heartbeat_time_;
   // The buckets that differed from the last digests, with their sources; the newest first.
   std::deque<std::pair<HostId, BucketSet>> comparisons_;
   Timer heartbeat_timer_{services_.timers, [this] { SendHeartbeat(); }};

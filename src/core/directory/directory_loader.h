@@ -24,7 +24,6 @@ class DirectoryLoader {
                   std::function<void()> on_round);
 
   [[nodiscard]] LoadState GetState() const { return state_; }
-  [[nodiscard]] size_t GetListedPeerCount() const { return listed_peer_count_; }
   // After this time, requests no longer wait for the load.
   [[nodiscard]] Time GetWaitDeadline() const;
   // Whether this host has a reason of its own to expect records from a host that it has not heard.

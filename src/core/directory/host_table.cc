@@ -17,25 +17,17 @@ uint32_t HashLabel(const std::string& label) {
                       : static_cast<uint32_t>(ComputeChecksum(std::as_bytes(std::span(text)))) | 1;
 }
 
-size_t CountRegisteredShards(const HostRecord& record) {
-  size_t count = 0;
-  for (const ShardRegistration& registration : record.registrations)
-    count += registration.shard_ids.size();
-  return count;
-}
-
-// `accepts_replica(version, host)` is asked about each replica of the query's shard.
-std::optional<HostId> FindIndexedReplica(
-    const ServiceEntry* entry, const ShardQuery& query,
-    absl::FunctionRef<bool(std::string_view, HostId)> accepts_replica) {
+// A replica of the query's shard, which must be `only_host` if that is set.
+std::optional<HostId> FindIndexedReplica(const ServiceEntry* entry, const ShardQuery& query,
+                                         std::optional<HostId> only_host = std::nullopt) {
   if (entry == nullptr) return std::nullopt;
   for (const auto& [name, version] : entry->versions) {
-    if (!query.accepts_other_versions && !query.MatchesVersion(name)) continue;
+    if (!query.MatchesVersion(name)) continue;
     const auto& replicas = version.replicas;
     const auto found = query.shard_id ? replicas.find(*query.shard_id) : replicas.begin();
     if (found == replicas.end()) continue;
     for (const HostId host : found->second) {
-      if (accepts_replica(name, host)) return host;
+      if (only_host.value_or(host) == host) return host;
     }
   }
   return std::nullopt;
@@ -60,7 +52,10 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
   const StoredRecord* previous = store_.Find(host);
   const bool has_restarted = previous != nullptr && previous->version.boot_id != version.boot_id;
   StoredRecord& stored = store_.SetVersion(services_.now, host, version);
+  unconfirmed_hosts_.insert(host);
+  stored.awaits_renewals = record && record->awaits_renewals;
   if (version.state == RecordState::kSuspected) {
+    stored.membership_end_time = services_.now + kTombstoneLifetime;
     AddLostHost(host);
     suspicions_.emplace_back(services_.now, host);
     expiry_timer_.SetIfEarlier(services_.now + kSuspicionTimeout);
@@ -96,15 +91,17 @@ void HostTable::HandleShutdown(HostId host) {
   pusher_.QueueRecord(host, services_.options.host);
 }
 
-// Its age is unknown. It counts as expired, or each load would renew it.
-void HostTable::AddLostRecord(HostId host, const RecordVersion& version,
-                              std::vector<std::byte> bytes) {
+// It counts as expired, or each load would renew it.
+void HostTable::AddLostRecord(const RecordFrame& frame, std::vector<std::byte> bytes) {
+  const HostId host = frame.host;
   const Membership& membership = *services_.options.membership;
   const std::optional<HostRecord> record = DecodeHostRecord(bytes);
   if (!record || !services_.MayBePeer(host) || (record->is_joiner && membership.IsReserved(host)))
     return;
-  StoredRecord& stored = store_.SetVersion(services_.now, host, version);
+  StoredRecord& stored = store_.SetVersion(services_.now, host, frame.version);
   stored.bytes = std::move(bytes);
+  stored.membership_end_time =
+      services_.now + std::min<Duration>(frame.membership_seconds * 1s, kTombstoneLifetime);
   SetRecordLost(host, stored, true);
   if (!membership.Contains(host) && peers_.GetBootId(host) == 0 && !seeds_.contains(host))
     services_.environment.SetPeerAddress(host, record->address);
@@ -148,7 +145,16 @@ void HostTable::SetOnRings(HostId host, bool is_on_rings) {
     pusher_.SetSuccessors(rings_.ListSuccessors());
 }
 
+void HostTable::AddListedHosts() {
+  const Membership& membership = *services_.options.membership;
+  for (size_t id = 0; id < membership.link_mbps.size(); ++id) {
+    const auto host = static_cast<HostId>(id);
+    if (membership.Contains(host)) unconfirmed_hosts_.insert(unconfirmed_hosts_.end(), host);
+  }
+}
+
 void HostTable::HandleMembership() {
+  AddListedHosts();
   std::vector<std::pair<HostId, RecordVersion>> refused_joiners;
   store_.VisitRecords(~BucketSet{0}, 0, [&](HostId host, const StoredRecord& stored) {
     if (stored.is_listed && host >= kFirstJoinerId &&
@@ -198,6 +204,7 @@ void HostTable::AddLostHost(HostId host) {
   const auto record = stored != nullptr ? DecodeHostRecord(stored->bytes) : std::nullopt;
   const bool is_stable = seeds_.contains(host) || services_.options.membership->Contains(host) ||
                          (record && !record->is_joiner);
+  unconfirmed_hosts_.insert(host);
   lost_hosts_.Add(host, is_stable ? LostHosts::Kind::kStable : LostHosts::Kind::kRecentJoiner);
 }
 
@@ -208,39 +215,39 @@ void HostTable::SetRecordLost(HostId host, StoredRecord& stored, bool is_lost) {
           : lost_index_.ReplaceRegistrations(services_.now, host, record.registrations, {});
 }
 
-bool HostTable::IsCutOff(size_t listed_peer_count) const {
-  const size_t stable_count = lost_hosts_.GetHosts(LostHosts::Kind::kStable).size();
-  if (rings_.GetHostCount() == 0)
-    return stable_count + lost_hosts_.GetHosts(LostHosts::Kind::kRecentJoiner).size() > 0;
-  return listed_peer_count > 0 && 2 * stable_count > listed_peer_count + 1;
+bool HostTable::IsUnconfirmed(HostId host) const {
+  const StoredRecord* stored = store_.Find(host);
+  if (host == services_.options.host) return stored != nullptr && stored->awaits_renewals;
+  if (!services_.MayBePeer(host)) return false;
+  if (stored != nullptr && stored->IsLive()) return stored->awaits_renewals;
+  if (!services_.options.membership->Contains(host)) {
+    return stored != nullptr && stored->version.state == RecordState::kSuspected &&
+           services_.now < stored->membership_end_time;
+  }
+  // A handshake shows that a host has no shards if it runs 0.6.0, or its directory is inactive.
+  return peers_.GetBootId(host) == 0 || peers_.HasCapability(host, Capability::kActiveDirectory) ||
+         (peers_.HasCapability(host, Capability::kDirectory) && lost_hosts_.Contains(host));
 }
 
-// A version that only hosts have which are lost for long has been retired.
-std::optional<HostId> HostTable::FindLostReplica(const ShardQuery& query) {
-  const ServiceEntry* live = index_.FindService(query.owner_uid, query.service);
-  return FindIndexedReplica(lost_index_.FindService(query.owner_uid, query.service), query,
-                            [&](std::string_view version, HostId host) {
-                              return query.MatchesVersion(version) ||
-                                     (live != nullptr && live->versions.contains(version)) ||
-                                     !IsLostForLong(*store_.Find(host));
-                            });
+std::optional<HostId> HostTable::FindUnconfirmedHost() {
+  for (auto host = unconfirmed_hosts_.begin(); host != unconfirmed_hosts_.end();) {
+    if (IsUnconfirmed(*host)) return *host;
+    host = unconfirmed_hosts_.erase(host);
+  }
+  return std::nullopt;
 }
 
-std::optional<HostId> HostTable::FindAwaitedReplica(const ShardQuery& query) {
-  return FindIndexedReplica(renewals_.FindService(query.owner_uid, query.service), query,
-                            [](std::string_view, HostId) { return true; });
+std::optional<HostId> HostTable::FindEarlierReplica(const ShardQuery& query) const {
+  const std::optional<HostId> host =
+      FindIndexedReplica(lost_index_.FindService(query.owner_uid, query.service), query);
+  return host ? host
+              : FindIndexedReplica(renewals_.FindService(query.owner_uid, query.service), query);
 }
 
 bool HostTable::IsRenewalAwaited(HostId host, const ShardQuery& query) {
   const ServiceEntry* service = renewals_.FindService(query.owner_uid, query.service);
   if (!query.shard_id) return service != nullptr && service->registration_counts.contains(host);
-  return FindIndexedReplica(service, query,
-                            [&](std::string_view, HostId replica) { return replica == host; })
-      .has_value();
-}
-
-bool HostTable::IsLostForLong(const StoredRecord& lost) const {
-  return services_.now >= lost.change_time + kTombstoneLifetime;
+  return FindIndexedReplica(service, query, host).has_value();
 }
 
 void HostTable::AwaitRenewals(HostId host, std::span<const ShardRegistration> registrations,
@@ -251,61 +258,26 @@ void HostTable::AwaitRenewals(HostId host, std::span<const ShardRegistration> re
     renewals_.EraseRenewedShards(host, DecodeHostRecord(store_.Find(host)->bytes)->registrations);
 }
 
-void HostTable::RecordShardChanges(HostId host, StoredRecord& stored, bool has_restarted,
+void HostTable::RecordShardChanges(HostId host, const StoredRecord& stored, bool has_restarted,
                                    const HostRecord* record) {
   const HostRecord old_record = DecodeHostRecord(stored.bytes).value_or(HostRecord());
   // The processes of a joiner that departs may be waiting for its restart.
-  if (has_restarted || record == nullptr) {
+  if (has_restarted || record == nullptr)
     renewals_.AddRegistrations(host, old_record.registrations, services_.now + kRenewalTimeout);
-  }
-  if (!has_restarted) {
-    for (const ShardRegistration& registration : old_record.registrations)
-      EraseReplacedShards(stored, registration);
-  }
-  if (record == nullptr) return;
-  if (CountRegisteredShards(*record) > CountRegisteredShards(old_record))
-    stored.last_gain_time = services_.now;
-  // The first record of a host may only be new to this one.
-  if (!stored.bytes.empty())
-    renewals_.EraseTakenShards(host, old_record.registrations, record->registrations);
-  renewals_.EraseRenewedShards(host, record->registrations);
+  for (const ShardRegistration& registration : old_record.registrations)
+    EraseReplacedShards(registration);
+  if (record != nullptr) renewals_.EraseRenewedShards(host, record->registrations);
 }
 
-// A replica that has run beside a lost one says nothing about it, unless that has been lost for
-// long.
-void HostTable::EraseReplacedShards(const StoredRecord& stored,
-                                    const ShardRegistration& registration) {
+void HostTable::EraseReplacedShards(const ShardRegistration& registration) {
   for (const HostId host : lost_index_.ListReplicas(registration)) {
-    const StoredRecord& lost = *store_.Find(host);
-    // It became lost at `change_time`, which is kSuspicionTimeout after its suspicion.
-    if (stored.last_gain_time < lost.change_time - kSuspicionTimeout && !IsLostForLong(lost))
-      continue;
-    EditLostRecord(host, [&](HostRecord& record) {
-      EraseShards(record.registrations, {&registration, 1});
-    });
+    StoredRecord& lost = *store_.Find(host);
+    SetRecordLost(host, lost, false);
+    HostRecord record = *DecodeHostRecord(lost.bytes);
+    EraseShards(record.registrations, {&registration, 1});
+    lost.bytes = Encode(record);
+    SetRecordLost(host, lost, true);
   }
-}
-
-// Nothing is known of the renewals at a host that has become silent, so they join its lost record.
-void HostTable::HandleRenewalExpiry(HostId host,
-                                    const std::vector<ShardRegistration>& registrations) {
-  const StoredRecord* stored = store_.Find(host);
-  if (stored == nullptr || stored->version.state != RecordState::kSuspected) return;
-  if (stored->is_listed) {
-    renewals_.AddRegistrations(host, registrations, services_.now + kSuspicionTimeout);
-  } else if (stored->is_lost) {
-    EditLostRecord(
-        host, [&](HostRecord& record) { MergeRegistrations(record.registrations, registrations); });
-  }
-}
-
-void HostTable::EditLostRecord(HostId host, absl::FunctionRef<void(HostRecord&)> edit) {
-  StoredRecord& lost = *store_.Find(host);
-  SetRecordLost(host, lost, false);
-  HostRecord record = *DecodeHostRecord(lost.bytes);
-  edit(record);
-  lost.bytes = Encode(record);
-  SetRecordLost(host, lost, true);
 }
 
 void HostTable::ExpireRecords() {

@@ -1,8 +1,6 @@
 // Merges the records of all hosts, keeps what is derived from them up to date, and expires them.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <deque>
 
 #include "core/directory/handshake_queue.h"
@@ -25,7 +23,6 @@ struct ShardQuery {
   std::string_view service;
   std::optional<std::string_view> version;
   std::optional<uint64_t> shard_id;
-  bool accepts_other_versions = false;  // The caller has not named `version`.
 };
 
 class HostTable {
@@ -37,7 +34,9 @@ class HostTable {
         store_(store),
         rings_(rings),
         pusher_(pusher),
-        handshakes_(services, peers, store) {}
+        handshakes_(services, peers, store) {
+    AddListedHosts();
+  }
 
   // Whether MergeRecord would accept `version`. Only a live record can be the first of its host.
   [[nodiscard]] bool IsNewer(HostId host, const RecordVersion& version) const;
@@ -45,7 +44,7 @@ class HostTable {
   // malformed.
   bool MergeRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
   // Keeps the suspected record of a host that has none here, but does not list it.
-  void AddLostRecord(HostId host, const RecordVersion& version, std::vector<std::byte> bytes);
+  void AddLostRecord(const RecordFrame& frame, std::vector<std::byte> bytes);
   // Awaits the renewal of those `registrations` of an earlier incarnation that `host` lacks.
   void AwaitRenewals(HostId host, std::span<const ShardRegistration> registrations, Time expiry);
   [[nodiscard]] const RenewalTable& GetRenewals() const { return renewals_; }
@@ -60,13 +59,13 @@ class HostTable {
   std::vector<HostId> DrawLostHosts() {
     return lost_hosts_.DrawContacts(services_, rings_.GetHostCount());
   }
-  // Whether this host has lost all its peers, or most hosts of its cluster file, which has
-  // `listed_peer_count` others.
-  [[nodiscard]] bool IsCutOff(size_t listed_peer_count) const;
-  // A lost host whose last record has the shard.
-  std::optional<HostId> FindLostReplica(const ShardQuery& query);
-  // A host whose processes may still renew the shard.
-  std::optional<HostId> FindAwaitedReplica(const ShardQuery& query);
+  // A member of the cluster that may have shards that look-ups lack: it has no live record, or its
+  // record awaits renewals. It takes constant amortized time.
+  std::optional<HostId> FindUnconfirmedHost();
+  // Call after a handshake with `host`.
+  void HandleIncarnation(HostId host) { unconfirmed_hosts_.insert(host); }
+  // A host that had the shard when it fell silent or when its incarnation ended.
+  [[nodiscard]] std::optional<HostId> FindEarlierReplica(const ShardQuery& query) const;
   bool IsRenewalAwaited(HostId host, const ShardQuery& query);
   // Call after the cluster file has changed. It visits every record.
   void HandleMembership();
@@ -87,13 +86,12 @@ class HostTable {
   // Adds the registrations of `stored` to those of lost hosts, or removes them.
   void SetRecordLost(HostId host, StoredRecord& stored, bool is_lost);
   // Call before `record`, which is null for a departure, replaces the bytes of `stored`.
-  void RecordShardChanges(HostId host, StoredRecord& stored, bool has_restarted,
+  void RecordShardChanges(HostId host, const StoredRecord& stored, bool has_restarted,
                           const HostRecord* record);
-  // Removes `registration`'s shards from the lost hosts that its host, with `stored`, has replaced.
-  void EraseReplacedShards(const StoredRecord& stored, const ShardRegistration& registration);
-  void HandleRenewalExpiry(HostId host, const std::vector<ShardRegistration>& registrations);
-  [[nodiscard]] bool IsLostForLong(const StoredRecord& lost) const;
-  void EditLostRecord(HostId host, absl::FunctionRef<void(HostRecord&)> edit);
+  // Removes the shards of a live host's `registration` from the records of lost hosts.
+  void EraseReplacedShards(const ShardRegistration& registration);
+  [[nodiscard]] bool IsUnconfirmed(HostId host) const;
+  void AddListedHosts();
   void ExpireRecords();
   void ExpireTombstone(HostId host, const StoredRecord& stored);
   void EraseHost(HostId host);
@@ -108,9 +106,8 @@ class HostTable {
   uint64_t change_count_ = 0;
   LostHosts lost_hosts_;
   ShardIndex lost_index_;  // Of the records with `is_lost`.
-  RenewalTable renewals_{services_, [this](HostId host, const auto& registrations) {
-                           HandleRenewalExpiry(host, registrations);
-                         }};
+  RenewalTable renewals_{services_};
+  absl::btree_set<HostId> unconfirmed_hosts_;  // And some for which IsUnconfirmed is false by now.
   absl::btree_set<HostId> seeds_;
   HostId last_seed_ = kUnknownHost;   // It stays lost for as long as no other seed responds.
   std::deque<HostId> expired_hosts_;  // Oldest first. Some may have returned.

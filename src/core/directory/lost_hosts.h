@@ -28,6 +28,9 @@ class LostHosts {
   void Erase(HostId host) {
     for (auto& hosts : hosts_) hosts.erase(host);
   }
+  [[nodiscard]] bool Contains(HostId host) const {
+    return std::ranges::any_of(hosts_, [&](const auto& hosts) { return hosts.contains(host); });
+  }
   [[nodiscard]] const absl::btree_set<HostId>& GetHosts(Kind kind) const {
     return hosts_[static_cast<size_t>(kind)];
   }

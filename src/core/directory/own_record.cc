@@ -60,6 +60,7 @@ HostRecord OwnRecord::BuildRecord() const {
   record.is_stopping = is_stopping_;
   record.matches_any_version = true;
   if (is_hidden_) return record;
+  record.awaits_renewals = awaits_renewals_;
   for (const auto& [id, entry] : registrations_) record.registrations.push_back(entry.registration);
   return record;
 }

@@ -17,6 +17,8 @@ class OwnRecord {
   bool RemoveRegistration(uint64_t id) { return registrations_.erase(id) > 0; }
   // Returns false unless that is a change.
   bool SetHidden(bool is_hidden);
+  // Returns false unless that is a change.
+  bool SetAwaitsRenewals(bool value) { return std::exchange(awaits_renewals_, value) != value; }
   void SetStopping() { is_stopping_ = true; }
   // Makes the current record a new version, which is pushed from StartPublishing on.
   void Store();
@@ -57,6 +59,7 @@ class OwnRecord {
   std::map<uint64_t, Entry> registrations_;
   bool is_hidden_ = false;  // The record omits the registrations.
   bool is_stopping_ = false;
+  bool awaits_renewals_ = false;
   State state_ = State::kLoading;
   uint64_t sequence_ = 0;
   RecordVersion rival_version_;  // The greatest.

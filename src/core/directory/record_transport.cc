@@ -20,20 +20,24 @@ void RecordTransport::PostRecord(HostId peer, HostId host, const StoredRecord& r
                                  SentSize& sent, const RecordOptions& options) {
   const Bytes bytes =
       record.IsLive() || options.includes_lost_bytes ? Bytes(record.bytes) : Bytes();
-  PostParts(peer, host, record.version, bytes, sent, options);
+  RecordFrame frame{host, record.version};
+  if (record.membership_end_time > services_.now)
+    frame.membership_seconds = (record.membership_end_time - services_.now) / 1s;
+  PostParts(peer, frame, bytes, sent, options);
 }
 
 void RecordTransport::PostRenewals(HostId peer, HostId host, const RenewalTable::Entry& entry,
                                    SentSize& sent, const RecordOptions& options) {
   const auto time_left_ms =
       static_cast<uint64_t>(std::max(entry.expiry - services_.now, Duration::zero()) / 1ms);
-  PostParts(peer, host, {.sequence = time_left_ms, .state = RecordState::kAwaited},
+  PostParts(peer, {host, {.sequence = time_left_ms, .state = RecordState::kAwaited}},
             Encode(entry.registrations), sent, options);
 }
 
-void RecordTransport::PostParts(HostId peer, HostId host, const RecordVersion& version, Bytes bytes,
+void RecordTransport::PostParts(HostId peer, RecordFrame frame, Bytes bytes,
                                 SentSize& sent, const RecordOptions& options) {
-  RecordFrame frame{host, version, options.request_id, static_cast<uint32_t>(bytes.size())};
+  frame.request_id = options.request_id;
+  frame.size = static_cast<uint32_t>(bytes.size());
   for (; frame.part_index < CountParts(bytes.size()); ++frame.part_index) {
     const size_t offset = frame.part_index * kRecordPartBytes;
     frame.part = bytes.subspan(offset, std::min(bytes.size() - offset, kRecordPartBytes));

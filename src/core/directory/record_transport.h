@@ -50,7 +50,7 @@ class RecordTransport {
     uint64_t missing_parts = 0;  // One bit for each.
   };
 
-  void PostParts(HostId peer, HostId host, const RecordVersion& version, Bytes bytes,
+  void PostParts(HostId peer, RecordFrame frame, Bytes bytes,
                  SentSize& sent, const RecordOptions& options);
 
   NodeServices& services_;

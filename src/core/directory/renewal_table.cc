@@ -24,17 +24,6 @@ void RenewalTable::EraseRenewedShards(HostId host, std::span<const ShardRegistra
   ReplaceEntry(host, std::move(entry));
 }
 
-void RenewalTable::EraseTakenShards(HostId host, std::span<const ShardRegistration> old_list,
-                                    std::span<const ShardRegistration> new_list) {
-  if (entries_.empty()) return;
-  std::vector<ShardRegistration> gains(new_list.begin(), new_list.end());
-  EraseShards(gains, old_list);
-  if (const Entry* entry = FindEntry(host)) EraseShards(gains, entry->registrations);
-  absl::btree_set<HostId> hosts;
-  for (const ShardRegistration& gain : gains) hosts.merge(index_.ListReplicas(gain));
-  for (const HostId other_host : hosts) EraseRenewedShards(other_host, gains);
-}
-
 void RenewalTable::ReplaceEntry(HostId host, Entry entry) {
   Entry& stored = entries_[host];
   index_.ReplaceRegistrations(services_.now, host, stored.registrations, entry.registrations);
@@ -53,9 +42,7 @@ void RenewalTable::ExpireEntries() {
     const auto [expiry, host] = *expiries_.begin();
     if (count == kRenewalExpiryBatchSize || expiry > services_.now)
       return timer_.SetIfEarlier(std::max(expiry, services_.now + 1ms));
-    const std::vector<ShardRegistration> registrations = entries_.at(host).registrations;
     ReplaceEntry(host, {});
-    on_expiry_(host, registrations);
   }
 }
 

@@ -1,5 +1,6 @@
-// The registrations that a host has lost with an incarnation, and that their processes may still
-// renew. Only a process can withdraw its registration, so their shards are not absent.
+// The registrations that ended with an incarnation in the last 30 s, and are not renewed. It covers
+// the hosts that cannot say so with HostRecord::awaits_renewals: those of 0.7.0, those whose
+// processes hold no RegistrationLocks, and joiners that have stopped.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -23,20 +24,13 @@ class RenewalTable {
     std::vector<ShardRegistration> registrations;  // Not empty.
   };
   using Entries = absl::btree_map<HostId, Entry, RecordStore::HostLess>;
-  // Gets an entry that has expired and is erased. It may add the entry again.
-  using ExpiryCallback = std::function<void(HostId, const std::vector<ShardRegistration>&)>;
 
-  RenewalTable(NodeServices& services, ExpiryCallback on_expiry)
-      : services_(services), on_expiry_(std::move(on_expiry)) {}
+  explicit RenewalTable(NodeServices& services) : services_(services) {}
 
   // Also extends the earlier registrations of `host` to `expiry`.
   void AddRegistrations(HostId host, std::span<const ShardRegistration> registrations, Time expiry);
   // Removes the shards for which `renewed` answers from the entry of `host`.
   void EraseRenewedShards(HostId host, std::span<const ShardRegistration> renewed);
-  // The same in all entries, for the shards that `host` has gained by replacing `old_list` with
-  // `new_list`. A replica that has run beside an awaited one says nothing about it.
-  void EraseTakenShards(HostId host, std::span<const ShardRegistration> old_list,
-                        std::span<const ShardRegistration> new_list);
 
   [[nodiscard]] const Entry* FindEntry(HostId host) const {
     const auto found = entries_.find(host);
@@ -53,7 +47,6 @@ class RenewalTable {
   void ExpireEntries();
 
   NodeServices& services_;
-  ExpiryCallback on_expiry_;
   Entries entries_;
   absl::btree_set<std::pair<Time, HostId>> expiries_;
   ShardIndex index_;

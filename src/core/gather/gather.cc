@@ -505,10 +505,11 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   if (switcher_.TryFailOver(*shard, peer, frame)) return UpdateDemand();
   StartTiming(*shard, peer, GetStartTime(), frame.times, /*reports_delays=*/true);
   if (frame.run == FailedRun::kNone) {
-    if (auto served = resources_.model.resolver.CheckServed(request_, shard->index); !served) {
-      *shard->last_error = std::move(served.error());
-      shard->is_unserved = peer == services_.options.host;
-    }
+    ShardResolver& resolver = resources_.model.resolver;
+    *shard->last_error =
+        resolver.ExplainFailure(request_, shard->index, peer, std::move(*shard->last_error));
+    shard->is_unserved = request_.IsById() && peer == services_.options.host &&
+                         resolver.FindReplicas(request_, shard->index).empty();
     if (request_.version && RunsEarlierRelease(peer))
       shard->last_error->message = fmt::format("host {} runs 0.6.0, which has no versions", peer);
   }

@@ -107,11 +107,17 @@ ReplicaList ShardResolver::SampleReplicas(std::span<const HostId> hosts,
   return replicas;
 }
 
-Result<> ShardResolver::CheckServed(const GatherRequest& request, size_t shard_index) {
-  if (!request.IsById() || !FindReplicas(request, shard_index).empty()) return {};
+Error ShardResolver::ExplainFailure(const GatherRequest& request, size_t shard_index, HostId host,
+                                    Error error) {
+  if (!request.IsById()) return error;
   const std::string version = request.served_version.value_or("");
   const uint32_t owner_uid = request.service_owner_uid.value_or(0);
   const uint64_t shard_id = request.shard_ids[shard_index];
+  if (!FindReplicas(request, shard_index).empty()) {
+    if (error.code != ErrorCode::kNotFound) return error;
+    return directory_.ExplainOutdatedRecord(std::move(error), host,
+                                            {owner_uid, request.service, version, shard_id});
+  }
   Error not_found{
       ErrorCode::kNotFound,
       fmt::format("no host serves shard {} of service {:?}{} for uid {}", shard_id, request.service,
@@ -124,14 +130,14 @@ Result<> ShardResolver::CheckServed(const GatherRequest& request, size_t shard_i
     return MakeError(ErrorCode::kUnavailable,
                      "the versions of service {:?} have changed since the gather chose {:?}, and "
                      "only another has shard {}",
-                     request.service, version, shard_id);
+                     request.service, version, shard_id).value();
   }
   // A gather that has found no replica at all has chosen no version.
   const bool has_version = request.version || service != nullptr;
-  return tl::unexpected(directory_.ExplainAbsence(
+  return directory_.ExplainAbsence(
       std::move(not_found), {owner_uid, request.service,
                              has_version ? std::optional<std::string_view>(version) : std::nullopt,
-                             shard_id, !request.version}));
+                             shard_id});
 }
 
 }  // namespace coflow
