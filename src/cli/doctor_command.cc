@@ -83,10 +83,10 @@ class DoctorCommand final : public DaemonCommand {
     const auto hosts = ListLabelledHosts(admin);
     if (!hosts) return tl::unexpected(hosts.error());
     std::vector<HostId> ids;
-    if (HasRackLabels(*hosts))
-      std::ranges::transform(*hosts, std::back_inserter(ids), &LabelledHost::id);
-    return HostReporter(admin, local_host, timeout_)
-        .CollectConfirmedReports(ids)
+    std::ranges::transform(*hosts, std::back_inserter(ids), &LabelledHost::id);
+    HostReporter reporter(admin, local_host, timeout_);
+    return (HasRackLabels(*hosts) ? reporter.CollectConfirmedReports(ids)
+                                  : reporter.CollectReports(ids, HostAction::kReport))
         .map([&](const HostReports& reports) { return CheckRacks(*hosts, reports, local_host); });
   }
 

@@ -96,6 +96,8 @@ Result<> CheckSeedResult(const JoinOptions& options, const std::filesystem::path
                      options.seeds, FormatAddress(*result.refusing_address), key_file.string());
   }
   if (result.own_seed) return {};
+  if (!result.lookup_error.empty())
+    return MakeError(ErrorCode::kUnavailable, "{}", result.lookup_error);
   if (result.asked_addresses.empty()) {
     return MakeError(ErrorCode::kUnavailable, "cannot resolve the seed {:?} within {} s",
                      options.seeds, kJoinTimeout / std::chrono::seconds(1));
@@ -132,7 +134,7 @@ std::string ChoosePublishedAddress(const SeedQueryResult& result) {
 
 }  // namespace
 
-Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_port, BootId boot_id) {
+Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_port, BootId boot_id, bool* is_seed_absent) {
   Result<HostConfig> host = BuildJoinerHost(options);
   if (!host) return tl::unexpected(host.error());
   // A job can change its working directory before a reload.
@@ -145,8 +147,23 @@ Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_por
   query->boot_id = boot_id;
   Result<SeedQueryResult> result = QuerySeeds(*query);
   if (!result) return tl::unexpected(result.error());
-  if (auto checked = CheckSeedResult(options, key_file, *result); !checked)
+  // The names may have only IPv6 addresses.
+  if (!result->lookup_error.empty() && options.bind_address.empty() &&
+      query->bind_address.GetFamily() == AF_INET) {
+    JoinOptions ipv6_options = options;
+    ipv6_options.bind_address = "::";
+    Result<SeedQuery> ipv6_query = BuildSeedQuery(ipv6_options, uses_seed_port, key_file);
+    if (!ipv6_query) return tl::unexpected(ipv6_query.error());
+    ipv6_query->boot_id = boot_id;  // The first query has sent nothing.
+    if (auto ipv6_result = QuerySeeds(*ipv6_query); ipv6_result && ipv6_result->lookup_error.empty()) {
+      query = std::move(ipv6_query);
+      result = std::move(ipv6_result);
+    }
+  }
+  if (auto checked = CheckSeedResult(options, key_file, *result); !checked) {
+    if (is_seed_absent != nullptr) *is_seed_absent = checked.error().code == ErrorCode::kUnavailable;
     return tl::unexpected(checked.error());
+  }
 
   Result<ClusterConfig> config;
   if (host->address.empty()) host->address = ChoosePublishedAddress(*result);

@@ -16,8 +16,10 @@ struct JoinedCluster {
 
 // Gets an id and the cluster's settings from a seed. Blocks for up to a few seconds. Without a port
 // in `options`, the host binds that of the first seed if `uses_seed_port`, and else a free one.
-// `boot_id` must be random, and used for nothing else.
-Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_port, BootId boot_id);
+// `boot_id` must be random, and used for nothing else. Sets `is_seed_absent` if it fails only
+// because no seed resolves or responds.
+Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_port, BootId boot_id,
+                                  bool* is_seed_absent = nullptr);
 
 // The name that a joiner publishes by default: `machine_name`, changed as far as a name requires.
 std::string DeriveJoinerName(std::string machine_name);

@@ -13,10 +13,6 @@ bool HasRackLabels(std::span<const LabelledHost> hosts) {
 
 std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostReports& reports,
                                 HostId local_host) {
-  if (!HasRackLabels(hosts)) {
-    return {{"racks", Severity::kOk,
-             "no host has a rack label, so both copies of a flow can be in one rack"}};
-  }
   std::map<std::string, std::vector<std::string>> racks;  // The names of each rack's hosts.
   std::vector<std::string> unlabelled_hosts;
   std::vector<std::string> silent_hosts;
@@ -48,6 +44,13 @@ std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostR
       findings.push_back(
           {"racks", Severity::kWarning, AbbreviateNames(names) + ": " + problem, remedy});
   };
+  warn(differing_hosts, "other rack or zone labels are loaded than on this host",
+       "Copy one cluster file to every host and run `coflow reload` on each.");
+  if (!HasRackLabels(hosts)) {
+    if (!findings.empty()) return findings;
+    return {{"racks", Severity::kOk,
+             "no host has a rack label, so both copies of a flow can be in one rack"}};
+  }
   warn(exposed_hosts,
        fmt::format("{} of the stored flows would not survive the loss of a rack",
                    exposed_flow_count),
@@ -59,8 +62,6 @@ std::vector<Finding> CheckRacks(std::span<const LabelledHost> hosts, const HostR
   warn(silent_hosts,
        "no report, so it is unknown whether the data would survive the loss of a rack",
        "Start these hosts, or upgrade them from 0.6.0.");
-  warn(differing_hosts, "other rack or zone labels are loaded than on this host",
-       "Copy one cluster file to every host and run `coflow reload` on each.");
   warn(unlabelled_hosts, "no rack label, so each counts as a rack of its own",
        "Add the key rack to their entries in the cluster file, and reload every host.");
   if (!findings.empty()) return findings;

@@ -19,6 +19,11 @@ constexpr Duration kOwnSeedTimeout = std::chrono::milliseconds(300);
 constexpr Duration kOwnSeedLookupTimeout = std::chrono::seconds(1);
 constexpr Duration kSeedLookupPollInterval = std::chrono::milliseconds(1);
 
+bool IsWildcardAddress(const SocketAddress& address) {
+  return address ==
+         ParseBindAddress(address.GetFamily() == AF_INET6 ? "::" : "0.0.0.0", address.GetPort());
+}
+
 class SeedExchange {
  public:
   SeedExchange(const SeedQuery& query, int descriptor)
@@ -90,7 +95,8 @@ class SeedExchange {
     for (size_t index = 0; index < asked_count_; ++index) {
       if (seeds_[index].is_done) continue;
       const std::vector<std::byte> datagram = SealJoinRequest(
-          sealer_, {.nonce = query_.boot_id + index, .needs_id = true, .address = query_.address});
+          sealer_, {.nonce = query_.boot_id + index, .needs_id = true, .address = query_.address,
+ .is_bound_to_all_addresses = IsWildcardAddress(query_.bind_address)});
       const SocketAddress& address = seeds_[index].address;
       if (sendto(descriptor_, datagram.data(), datagram.size(), MSG_DONTWAIT, address.GetSockaddr(),
                  address.GetSize()) < 0) {
@@ -173,10 +179,8 @@ Result<SeedQueryResult> QuerySeeds(const SeedQuery& query) {
   }
   SeedQueryResult result = SeedExchange(query, descriptor).Run();
   result.bound_address = address;
-  if (result.asked_addresses.empty() && !query.seeds->IsResolving() &&
-      !query.seeds->GetErrorMessage().empty()) {
-    return MakeError(ErrorCode::kUnavailable, "{}", query.seeds->GetErrorMessage());
-  }
+  if (result.asked_addresses.empty() && !query.seeds->IsResolving())
+    result.lookup_error = query.seeds->GetErrorMessage();
   return result;
 }
 

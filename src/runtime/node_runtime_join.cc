@@ -1,5 +1,6 @@
 // Joining a cluster without a cluster file, and being a seed for hosts that do.
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/queues.h"
 #include "config/joiner_config.h"
@@ -41,12 +42,34 @@ nlohmann::json DescribeHost(const ListedHost& host, absl::FunctionRef<bool(uint3
   return json;
 }
 
+// Other machines reach a joiner on the seed's machine as they reach the seed.
+std::string ChooseJoinerAddress(const JoinRequest& request, const SocketAddress& source,
+                                std::string_view seed_address) {
+  const Result<Endpoint> seed = ParseEndpoint(seed_address);
+  if (!source.IsLoopback() || !request.is_bound_to_all_addresses || !seed)
+    return FormatAddress(source);
+  const std::optional<SocketAddress> address = ParseNumericAddress(*seed);
+  if (!address) return fmt::format("{}:{}", seed->host, source.GetPort());
+  const bool is_usable = !address->IsLoopback() && IsLocalAddress(*address) &&
+                         (address->GetFamily() == AF_INET || source.GetFamily() == AF_INET6);
+  return FormatAddress(is_usable ? address->WithPort(source.GetPort()) : source);
+}
+
 }  // namespace
 
 Result<> NodeRuntime::JoinThroughSeed() {
-  auto joined = GenerateBootId().and_then([this](BootId boot_id) {
-    return JoinCluster(*options_.join, /*uses_seed_port=*/!options_.is_embedded, boot_id);
-  });
+  // A daemon may start before its seed, or before the seed's name exists. A job gets the error.
+  Result<JoinedCluster> joined;
+  for (bool is_seed_absent = false;;) {
+    const Time retry_time = Clock::now() + kJoinTimeout;
+    joined = GenerateBootId().and_then([&](BootId boot_id) {
+      return JoinCluster(*options_.join, /*uses_seed_port=*/!options_.is_embedded, boot_id,
+                         &is_seed_absent);
+    });
+    if (joined || options_.is_embedded || !std::exchange(is_seed_absent, false)) break;
+    LogEvent(spdlog::level::warn, "waiting_for_seed", joined.error().message);
+    std::this_thread::sleep_until(retry_time);
+  }
   if (!joined) return tl::unexpected(joined.error());
   config_ = std::move(joined->config);
   host_ = *config_.GetEffectiveHost(config_.joiner->id);
@@ -154,7 +177,7 @@ void NodeRuntime::HandleJoinRequest(const ReceivedDatagram& datagram) {
   const auto request = DecodeJoinMessage<JoinRequest>(datagram.plaintext);
   if (!request || stop_phase_ != StopPhase::kRunning) return;
   JoinResponse response{.nonce = request->nonce,
-                        .source_address = FormatAddress(datagram.source.Unmap())};
+                        .source_address = ChooseJoinerAddress(*request, datagram.source.Unmap(), host_.address)};
   if (!request->needs_id) return SendJoinResponse(Encode(response));
   const std::string& address =
       request->address.empty() ? response.source_address : request->address;

@@ -14,11 +14,12 @@ struct JoinRequest {
   uint64_t nonce = 0;
   bool needs_id = false;
   std::string address;  // That the joiner will publish. Empty: the datagram's source address.
+  bool is_bound_to_all_addresses = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{nonce});
-    SerializeFlags(codec, needs_id);
+    SerializeFlags(codec, needs_id, is_bound_to_all_addresses);
     codec(address);
   }
 };
@@ -26,7 +27,7 @@ struct JoinRequest {
 struct JoinResponse {
   uint64_t nonce = 0;
   HostId offered_id = kUnknownHost;  // That if none is needed or free.
-  std::string source_address;        // Of the request.
+  std::string source_address;        // At which other hosts reach the request's socket.
   std::string settings;              // See FormatJoinerSettings.
 
   template <typename Codec>

@@ -40,6 +40,9 @@ TEST(RackCheckTest, NamesTheOnlyHostOfOneOfThreeRacks) {
 TEST(RackCheckTest, NamesMissingLabelsAndTooFewRacks) {
   const HostReports reports{{0, {}}, {1, {}}};
   EXPECT_THAT(JoinRackFindings({{0, "a"}, {1, "b"}}, {}), HasSubstr("ok: no host has a rack"));
+  // U37.
+  EXPECT_THAT(JoinRackFindings({{0, "a"}, {1, "b"}}, {{0, {}}, {1, {.labels_digest = 1}}}),
+              HasSubstr("warning: b: other rack or zone"));
   EXPECT_THAT(JoinRackFindings({{0, "a", "r"}, {1, "b"}}, reports),
               HasSubstr("warning: b: no rack label"));
   EXPECT_THAT(JoinRackFindings({{0, "a", "r"}, {1, "b", "R"}}, reports),

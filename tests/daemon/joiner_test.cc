@@ -271,6 +271,23 @@ TEST_F(JoinerTest, SeedDoesNotPublishTheLoopbackAddressOfItsName) {
   EXPECT_EQ(JoinCluster(options, /*uses_seed_port=*/true, 1).value().config.joiner->address, seed);
 }
 
+// K2162.
+TEST_F(JoinerTest, JoinerOnItsSeedsMachineDoesNotPublishALoopbackAddress) {
+  const uint16_t port = FindFreePort(SOCK_DGRAM);
+  const std::string seed = fmt::format("127.0.0.1:{}", port);
+  const auto first = Client::JoinCluster({.seeds = seed,
+                                          .key_file = key_file_,
+                                          .bind_address = seed,
+                                          .address = fmt::format("localhost:{}", port)})
+                         .value();
+  const auto get_address = [&](const char* bind_address, BootId boot_id) {
+    const JoinOptions options{.seeds = seed, .key_file = key_file_, .bind_address = bind_address};
+    return JoinCluster(options, /*uses_seed_port=*/false, boot_id).value().config.joiner->address;
+  };
+  EXPECT_THAT(get_address("", 1), testing::StartsWith("localhost:"));
+  EXPECT_THAT(get_address("127.0.0.1", 2), testing::StartsWith("127.0.0.1:"));
+}
+
 // K1780.
 TEST_F(JoinerTest, JoinsOverAPathThatDropsTheFullResponse) {
   StartCluster(1, 1000);

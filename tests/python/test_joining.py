@@ -190,3 +190,21 @@ def test_async_client_joins(joiners):
 def test_daemon_refuses_the_options_of_a_listed_host(joiners, arguments):
     result = subprocess.run(joiners.build_command("second", *arguments), capture_output=True)
     assert result.returncode == 2 and b"excludes" in result.stderr
+
+
+def test_a_daemon_waits_for_a_seed_that_starts_later(
+    build_directory, cluster_directory, start_process
+):
+    joiners = Joiners(build_directory, cluster_directory, start_process)
+    early, stopped = (
+        start_process(
+            joiners.build_command(name, "--bind-address", "127.0.0.1:0"), stderr=subprocess.PIPE
+        )
+        for name in ("early", "stopped")
+    )
+    for daemon in (early, stopped):
+        assert any("waiting_for_seed" in line and joiners.seed in line for line in daemon.stderr)
+    stopped.terminate()
+    assert stopped.wait(TIMEOUT) == 0
+    joiners.start_daemon("first", bind_address=joiners.seed)
+    wait_until(lambda: "early" in joiners.list_hosts("first"))
