@@ -60,6 +60,7 @@ Result<> ValidateAddressing(const GatherRequest& request) {
     return MakeError(ErrorCode::kInvalidArgument, "a gather by id must not list hosts");
   return (request.IsById() ? ValidateShardIds(request.shard_ids) : ValidateShards(request.shards))
       .and_then([&] { return ValidateVersion(request.version.value_or("")); })
+      .and_then([&] { return ValidateVersion(request.tree_version.GetVersion()); })
       .and_then([&] { return ValidateVersion(request.served_version.value_or("")); })
       .and_then([&] {
         return ValidateRange("the size of preferred_hosts", request.preferred_hosts.size(), 0,

@@ -160,11 +160,12 @@ GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_
 }
 
 GatherHandle Client::Impl::StartGather(const GatherOptions& options, ReplyCallback on_reply,
-                                       Callback<GatherUpdate> on_update, bool needs_notice) const {
+                                       Callback<GatherUpdate> on_update, bool needs_notice, const std::string& tree_version) const {
   // A callback may destroy the client, `options` or the parent before this function returns.
   const std::shared_ptr<DaemonConnection> connection = this->connection;
   const auto parent = options.parent != nullptr ? std::optional(*options.parent) : std::nullopt;
   GatherRequest request = BuildGatherRequest(options, Clock::now());
+  if (IsNamedVersion(tree_version)) request.tree_version = TreeVersion(tree_version);
   if (options.parent != nullptr) InheritPriority(ServiceRunner::GetCall(*options.parent), request);
   request.callback_delay = connection->GetCallbackDelayMeter().ReportDelay(
       Clock::now() - 3 * std::clamp(request.timeout, Duration::zero(), kMaxGatherTimeout));

@@ -40,8 +40,9 @@ struct Client::Impl {
   // These two take callbacks that are serialized already, or that belong to the library.
   void StartSend(const CoflowSpec& spec, FlowId flow_id, const FlowSource::Impl* content,
                  HostId receiver, Callback<> on_result) const;
+  // Without a parent, a gather can still have the `tree_version` of the call that it is for.
   [[nodiscard]] GatherHandle StartGather(const GatherOptions& options, ReplyCallback on_reply,
-                                         Callback<GatherUpdate> on_update, bool needs_notice) const;
+                                         Callback<GatherUpdate> on_update, bool needs_notice, const std::string& tree_version = {}) const;
   // As ReadAsync. The job calls the returned function if it no longer wants the result.
   [[nodiscard]] std::function<void()> StartRead(const CoflowSpec& spec,
                                                 std::vector<FlowId> flow_ids,

@@ -8,6 +8,7 @@
 namespace coflow {
 
 inline constexpr std::string_view kMethodKey = "coflow-grpc-method";
+inline constexpr std::string_view kVersionKey = "coflow-version";
 // The id of a call in its bridge's BridgeCallTable, in decimal.
 inline constexpr std::string_view kCallIdKey = "coflow-call-id";
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "client/client_impl.h"
 #include "grpc_bridge/call_metadata.h"
 #include "grpc_bridge/gather_messages.h"
 
@@ -64,13 +65,17 @@ class GatherCall : public std::enable_shared_from_this<GatherCall> {
   std::optional<v1::GatherUpdate> last_update_;
 };
 
+// Empty if the call lacks `key`.
+std::string GetMetadataValue(const grpc::ServerContext& context, std::string_view key) {
+  const auto& metadata = context.client_metadata();
+  const auto pair = metadata.find({key.data(), key.size()});
+  return pair == metadata.end() ? "" : std::string(pair->second.data(), pair->second.size());
+}
+
 std::optional<Request> FindParentCall(const BridgeCallTable& calls,
                                       const grpc::ServerContext& context) {
-  const auto& metadata = context.client_metadata();
-  const auto pair = metadata.find({kCallIdKey.data(), kCallIdKey.size()});
   uint64_t id = 0;
-  if (pair == metadata.end() || !absl::SimpleAtoi({pair->second.data(), pair->second.size()}, &id))
-    return std::nullopt;
+  if (!absl::SimpleAtoi(GetMetadataValue(context, kCallIdKey), &id)) return std::nullopt;
   return calls.FindCall(id);
 }
 
@@ -85,10 +90,15 @@ GatherHandle StartGatherCall(Client& client, const BridgeCallTable& parent_calls
   }
   const std::optional<Request> parent = FindParentCall(parent_calls, writer->GetContext());
   if (parent) options->parent = &*parent;
+  const std::string tree_version =
+      parent || options->version ? "" : GetMetadataValue(writer->GetContext(), kVersionKey);
   const auto call = std::make_shared<GatherCall>(client, *options, std::move(writer));
-  return client.GatherAsync(
-      *options, [call](Reply reply) { call->HandleReply(std::move(reply)); },
-      [call](const Result<GatherUpdate>& update) { call->HandleUpdate(update); });
+  return Client::Impl::Get(client).StartGather(
+      *options,
+      SerializeCallback(ReplyCallback([call](Reply reply) { call->HandleReply(std::move(reply)); })),
+      SerializeCallback(Callback<GatherUpdate>(
+          [call](const Result<GatherUpdate>& update) { call->HandleUpdate(update); })),
+      /*needs_notice=*/true, tree_version);
 }
 
 }  // namespace coflow

@@ -23,7 +23,7 @@ Result<> AddCallMetadata(const Request& request, Metadata& metadata) {
     metadata.emplace_back(key, key.ends_with("-bin") ? absl::Base64Escape(value) : value);
   }
   metadata.emplace_back("coflow-shard-id", std::to_string(request.GetShardId()));
-  if (!request.GetVersion().empty()) metadata.emplace_back("coflow-version", request.GetVersion());
+  if (!request.GetVersion().empty()) metadata.emplace_back(kVersionKey, request.GetVersion());
   metadata.emplace_back("coflow-caller-uid", std::to_string(request.GetCallerUid()));
   metadata.emplace_back("coflow-id", std::to_string(request.GetCoflowId()));
   return {};

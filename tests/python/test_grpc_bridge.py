@@ -320,23 +320,36 @@ def test_update_that_waits_for_the_daemon_does_not_delay_sigterm(deployment: Dep
 
 
 @pytest.mark.parametrize(
-    "bridge_count",
-    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="U11, with two bridges"))],
+    ("bridge_count", "omitted_keys"),
+    [
+        (1, []),
+        (2, []),
+        (1, ["coflow-call-id"]),
+        pytest.param(
+            1,
+            ["coflow-call-id", "coflow-version"],
+            marks=pytest.mark.xfail(strict=True, reason="U11: nothing links the gather to a call"),
+        ),
+    ],
 )
 def test_gathers_of_a_middle_tier_use_the_version_of_its_call(
-    deployment: Deployment, lead: coflow.Client, bridge_count: int
+    deployment: Deployment, lead: coflow.Client, bridge_count: int, omitted_keys: list[str]
 ) -> None:
+    nested_versions = []
+
     def describe_request(request: Any) -> bytes:
         return f"{request.version}:{request.shard_id}:{list(request.metadata)};".encode()
 
     def aggregate(payload: bytes, context: Any) -> bytes:
-        metadata = [pair for pair in context.invocation_metadata() if pair.key != "secret"]
+        metadata = [pair for pair in context.invocation_metadata() if pair.key not in ["secret", *omitted_keys]]
         replies = b""
         for service, shard in (("index", {"id": 7}), ("unversioned", {"replicas": [0]})):
             request = deployment.messages.GatherRequest(
                 service=service, shards=[shard], timeout_us=TIMEOUT * 10**6
             )
-            replies += read_stream(stub.Gather(request, metadata=metadata))[0][0].reply
+            [result], update = read_stream(stub.Gather(request, metadata=metadata))
+            replies += result.reply
+            nested_versions.append(update.version)
         return replies
 
     lead.serve("unversioned", describe_request)
@@ -360,6 +373,7 @@ def test_gathers_of_a_middle_tier_use_the_version_of_its_call(
         )
     # The gathers inherit neither the call's shard id nor the metadata that the server has omitted.
     assert (update.version, result.reply) == ("v1", b"v1:7:['trace'];:0:['trace'];")
+    assert nested_versions[-2:] == ["v1", ""]
 
 
 def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Deployment) -> None:

@@ -141,8 +141,12 @@ void GatherVersion::FillReport(const GatherRequest& request, GatherProgress& pro
     return;
   }
   // A service without versions takes no part in the version that its tree has from elsewhere.
+  const bool has_inherited_version =
+      is_nested_ || (GetTree().GetDefaultBinding() == VersionBinding::kNone &&
+                     std::ranges::count(GetTree().GetEntries(), VersionBinding::kVersioned,
+                                        TreeVersion::GetEntryBinding) == 0);
   const bool is_exempt =
-      is_nested_ && has_unversioned_reply_ && !has_versioned_reply_ && !has_nested_uses_;
+      has_inherited_version && has_unversioned_reply_ && !has_versioned_reply_ && !has_nested_uses_;
   const TreeVersion no_version;
   const TreeVersion& tree = is_exempt && !GetTree().GetVersion().empty() ? no_version : GetTree();
   if (reported_tree_ == tree) return;
