@@ -399,6 +399,55 @@ TEST_F(AbsenceTest, VersionOfWeightZeroDoesNotReplaceAnAwaitedOne) {
   expect_reply("v2/0/query");
 }
 
+// K2111.
+TEST_F(AbsenceTest, LeadThatRestartsDoesNotChooseAVersionOfWeightZero) {
+  for (const bool restarts_all_hosts : {false, true}) {
+    Start({.listed_count = 3});
+    const auto serve_version = [&](size_t index, const char* version, uint32_t weight) {
+      GetMachine(index).Submit(ServeRequest{
+          AddressedNetwork::kService, {.shard_ids = {0}, .version = version, .weight = weight}});
+    };
+    serve_version(1, "v1", 100);
+    serve_version(2, "v2", 0);
+    network->RunFor(5s);
+    Machine& lead = GetMachine(0);
+    GetMachine(1).Stop();
+    network->RunFor(10ms);
+    lead.Stop();
+    if (restarts_all_hosts) {
+      GetMachine(2).Stop();
+      GetMachine(2).StartListed();
+      serve_version(2, "v2", 0);
+    }
+    lead.StartListed();
+    for (int count = 0; count < 8; ++count, network->RunFor(500ms))
+      ExpectShardError(lead, 0, ErrorCode::kUnavailable);
+    GetMachine(1).StartListed();
+    SetPendingRenewals(1, PendingRenewals::kWithShardIds);
+    network->RunFor(40s);
+    ExpectShardError(lead, 0, ErrorCode::kUnavailable);
+    SetPendingRenewals(1, PendingRenewals::kNone);
+    network->RunFor(1s);
+    EXPECT_THAT(WaitForGather(lead.Gather({0}, "", 1s)).replies, ElementsAre(Pair(0, "v2/0/")));
+  }
+}
+
+TEST_F(AbsenceTest, ServiceOfWeightZeroAnswersBesideAnUnrelatedLostHost) {
+  Start({.listed_count = 3});
+  Serve(2, {2});
+  network->RunFor(5s);
+  GetMachine(2).Kill();
+  network->RunFor(20s);
+  GetMachine(1).Submit(ServeRequest{"other", {.shard_ids = {0}, .weight = 0}});
+  network->RunFor(1s);
+  const auto replies = GetMachine(0).Submit(GatherRequest{.service = "other",
+                                                          .deadline = network->GetTime() + 1s,
+                                                          .timeout = 1s,
+                                                          .requests = {MemoryPayload::Copy({})},
+                                                          .shard_ids = {0}});
+  EXPECT_EQ(WaitForGather(replies).status, Status::kComplete);
+}
+
 // K2007.
 TEST_F(AbsenceTest, ShardThatIsRegisteredAfterTheChoiceOfTheVersionIsNotAbsent) {
   Start({.listed_count = 2});

@@ -330,6 +330,24 @@ TEST_F(VersionTest, TheVersionsOfASuspectedHostDoNotCount) {
   EXPECT_THAT(RunTree("v1").versions, ElementsAre("", ""));
 }
 
+// K2110.
+TEST_F(VersionTest, UnversionedRegistrationsOfWeightZeroDoNotReplaceASilentVersion) {
+  StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .weight = 0});
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
+  StartAggregators("v1");
+  cluster->GetHost(kOtherLeafHost).Kill();
+  ASSERT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().directory_suspicions > 0; }));
+  for (const Duration delay : {500ms, 20000ms}) {
+    cluster->RunFor(delay);
+    GatherRequest request = MakeServiceRequest("aggregate", {0, 1}, "v1");
+    request.timeout = 500ms;
+    EXPECT_THAT(RunQuery(request).versions, testing::Each(kError));
+  }
+  ASSERT_TRUE(cluster->GetHost(kOtherLeafHost).Start());
+  cluster->RunFor(2s);
+  EXPECT_THAT(RunTree("v1").versions, ElementsAre("v1", "v1"));
+}
+
 TEST_F(VersionTest, ReplicasOfAnyVersionDoNotKeepTheVersionOfASuspectedHostInTheDraw) {
   StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .version = "v1"});
   StartAggregators();

@@ -99,7 +99,7 @@ std::string Directory::DescribeUncertainty(const ShardQuery& query) {
   if (!IsLoaded()) return "it has not loaded its directory";
   if (const std::optional<HostId> host = table_.FindEarlierReplica(query))
     return fmt::format("host {} did until it stopped responding or restarted", *host);
-  if (const std::optional<HostId> host = table_.FindUnconfirmedHost()) {
+  if (const std::optional<HostId> host = table_.FindUnconfirmedHost([](HostId) { return true; })) {
     return store_.IsLive(*host)
                ? fmt::format("a process on host {} has yet to renew its registration", *host)
                : fmt::format("host {} does not respond", *host);

@@ -51,10 +51,9 @@ class Directory {
   const ServiceEntry* FindService(uint32_t owner_uid, std::string_view service) {
     return table_.FindService(owner_uid, service);
   }
-  // The same for the registrations whose processes may still renew them.
-  [[nodiscard]] const ServiceEntry* FindAwaitedService(uint32_t owner_uid,
-                                                       std::string_view service) const {
-    return table_.GetRenewals().FindService(owner_uid, service);
+  // Whether a registration of the service that has a weight may be missing from look-ups.
+  [[nodiscard]] bool MayLackWeightedVersion(uint32_t owner_uid, std::string_view service) const {
+    return !IsLoaded() || table_.MayLackWeightedVersion(owner_uid, service);
   }
   // Increases whenever the result of a look-up may have changed.
   [[nodiscard]] uint64_t GetChangeCount() const { return table_.GetChangeCount(); }

@@ -229,10 +229,15 @@ bool HostTable::IsUnconfirmed(HostId host) const {
          (peers_.HasCapability(host, Capability::kDirectory) && lost_hosts_.Contains(host));
 }
 
-std::optional<HostId> HostTable::FindUnconfirmedHost() {
+std::optional<HostId> HostTable::FindUnconfirmedHost(absl::FunctionRef<bool(HostId)> accepts_host) const {
   for (auto host = unconfirmed_hosts_.begin(); host != unconfirmed_hosts_.end();) {
-    if (IsUnconfirmed(*host)) return *host;
-    host = unconfirmed_hosts_.erase(host);
+    if (!IsUnconfirmed(*host)) {
+      host = unconfirmed_hosts_.erase(host);
+    } else if (accepts_host(*host)) {
+      return *host;
+    } else {
+      ++host;
+    }
   }
   return std::nullopt;
 }
@@ -242,6 +247,18 @@ std::optional<HostId> HostTable::FindEarlierReplica(const ShardQuery& query) con
       FindIndexedReplica(lost_index_.FindService(query.owner_uid, query.service), query);
   return host ? host
               : FindIndexedReplica(renewals_.FindService(query.owner_uid, query.service), query);
+}
+
+bool HostTable::MayLackWeightedVersion(uint32_t owner_uid, std::string_view service) const {
+  const ServiceEntry* awaited = renewals_.FindService(owner_uid, service);
+  if (awaited != nullptr && awaited->HasWeight()) return true;
+  const ServiceEntry* lost = lost_index_.FindService(owner_uid, service);
+  const auto may_have_weight = [&](HostId host) {
+    const StoredRecord* stored = store_.Find(host);
+    return stored == nullptr || stored->IsLive() ||
+           (lost != nullptr && lost->HasWeight() && lost->registration_counts.contains(host));
+  };
+  return FindUnconfirmedHost(may_have_weight).has_value();
 }
 
 bool HostTable::IsRenewalAwaited(HostId host, const ShardQuery& query) {

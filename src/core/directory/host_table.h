@@ -1,6 +1,8 @@
 // Merges the records of all hosts, keeps what is derived from them up to date, and expires them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "core/directory/handshake_queue.h"
@@ -60,12 +62,15 @@ class HostTable {
     return lost_hosts_.DrawContacts(services_, rings_.GetHostCount());
   }
   // A member of the cluster that may have shards that look-ups lack: it has no live record, or its
-  // record awaits renewals. It takes constant amortized time.
-  std::optional<HostId> FindUnconfirmedHost();
+  // record awaits renewals. The amortized time is in proportion to the hosts that are not accepted.
+  std::optional<HostId> FindUnconfirmedHost(absl::FunctionRef<bool(HostId)> accepts_host) const;
   // Call after a handshake with `host`.
   void HandleIncarnation(HostId host) { unconfirmed_hosts_.insert(host); }
   // A host that had the shard when it fell silent or when its incarnation ended.
   [[nodiscard]] std::optional<HostId> FindEarlierReplica(const ShardQuery& query) const;
+  // Whether an unconfirmed host had a version of the service with a weight, or has not said what
+  // it serves.
+  [[nodiscard]] bool MayLackWeightedVersion(uint32_t owner_uid, std::string_view service) const;
   bool IsRenewalAwaited(HostId host, const ShardQuery& query);
   // Call after the cluster file has changed. It visits every record.
   void HandleMembership();
@@ -107,7 +112,8 @@ class HostTable {
   LostHosts lost_hosts_;
   ShardIndex lost_index_;  // Of the records with `is_lost`.
   RenewalTable renewals_{services_};
-  absl::btree_set<HostId> unconfirmed_hosts_;  // And some for which IsUnconfirmed is false by now.
+  // And some for which IsUnconfirmed is false by now, which FindUnconfirmedHost erases.
+  mutable absl::btree_set<HostId> unconfirmed_hosts_;
   absl::btree_set<HostId> seeds_;
   HostId last_seed_ = kUnknownHost;   // It stays lost for as long as no other seed responds.
   std::deque<HostId> expired_hosts_;  // Oldest first. Some may have returned.

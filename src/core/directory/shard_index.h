@@ -21,6 +21,11 @@ struct VersionEntry {
 };
 
 struct ServiceEntry {
+  [[nodiscard]] bool HasWeight() const {
+    return std::ranges::any_of(versions,
+                               [](const auto& entry) { return entry.second.weight_sum > 0; });
+  }
+
   std::map<std::string, VersionEntry, std::less<>> versions;  // None is empty.
   std::map<HostId, uint32_t> registration_counts;             // By host.
   bool is_called = false;  // This host has looked the service up for a gather.

@@ -44,7 +44,8 @@ bool HeldGathers::IsResolvable(uint32_t uid, const GatherRequest& request) {
   if (!version && !request.tree_version.GetVersion().empty())
     version = request.tree_version.GetVersion();
   return std::ranges::any_of(service->versions, [&](const auto& entry) {
-    return (version.value_or(entry.first) == entry.first || entry.first == kAnyVersion) &&
+    return (version ? *version == entry.first || entry.first == kAnyVersion
+                    : entry.second.weight_sum > 0) &&
            std::ranges::all_of(request.shard_ids,
                                [&](uint64_t id) { return entry.second.replicas.contains(id); });
   });

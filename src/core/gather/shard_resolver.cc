@@ -127,6 +127,12 @@ Error ShardResolver::ExplainFailure(const GatherRequest& request, size_t shard_i
       std::ranges::any_of(service->versions, [&](const auto& entry) {
         return entry.second.replicas.contains(shard_id);
       })) {
+    if (version == kAnyVersion && !service->HasWeight()) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "only versions of weight 0 have shard {} of service {:?}, and a host that "
+                       "is silent or has restarted may serve another",
+                       shard_id, request.service).value();
+    }
     return MakeError(ErrorCode::kUnavailable,
                      "the versions of service {:?} have changed since the gather chose {:?}, and "
                      "only another has shard {}",

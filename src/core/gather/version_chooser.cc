@@ -39,11 +39,13 @@ bool RunsUnversioned(const Directory& directory, const ServiceEntry& service) {
   return found != service.versions.end() && HasUnsuspectedHost(directory, found->second);
 }
 
-// A version that only suspected hosts have does not count beside running unversioned registrations.
+// A version that only suspected hosts have does not count beside running unversioned registrations
+// that have a weight.
 bool HasVersions(const Directory& directory, const ServiceEntry* service) {
   return service != nullptr && std::ranges::any_of(service->versions, [&](const auto& entry) {
            return IsNamedVersion(entry.first) && (HasUnsuspectedHost(directory, entry.second) ||
-                                                  !RunsUnversioned(directory, *service));
+                                                  !RunsUnversioned(directory, *service) ||
+                                                  service->versions.at("").weight_sum == 0);
          });
 }
 
@@ -113,7 +115,11 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
                                     ServiceKey key, const GatherRequest& request,
                                     SharedTree& shared_tree) {
   TreeVersion& tree = shared_tree.uses;
-  const bool has_versions = HasVersions(directory, service);
+  // Registrations of weight 0 take the place of others only if it is certain that there are none.
+  const bool may_lack_versions =
+      service != nullptr && !request.version && !service->HasWeight() &&
+      directory.MayLackWeightedVersion(request.service_owner_uid.value_or(0), request.service);
+  const bool has_versions = may_lack_versions || HasVersions(directory, service);
   if (has_versions) {
     if (auto tracked = CheckTracked(request); !tracked) return tl::unexpected(tracked.error());
   }
@@ -125,6 +131,7 @@ Result<VersionChoice> ChooseVersion(NodeServices& services, const Directory& dir
   VersionFinality finality = VersionFinality::kFinal;
   if (!version) {
     if (!request.IsById()) return VersionChoice{};
+    if (may_lack_versions) return VersionChoice{.version = kAnyVersion, .is_bound = true};
     VersionDraw::Outcome outcome{service->versions.begin()->first};
     if (service->versions.size() > 1 || service->versions.begin()->second.weight_sum == 0)
       outcome = make_draw().Draw();

@@ -81,9 +81,7 @@ VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
                          ReplicaSelector& selector, const ServiceEntry& service,
                          const GatherRequest& request)
     : services_(services),
-      request_(request),
-      awaited_service_(
-          directory.FindAwaitedService(request.service_owner_uid.value_or(0), request.service)) {
+      request_(request) {
   std::vector<uint64_t> ids = request.shard_ids;
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
@@ -138,12 +136,6 @@ size_t VersionDraw::GetReachableCount(std::string_view version) const {
 
 VersionDraw::Outcome VersionDraw::Draw() const {
   const Coverage best = FindBest().coverage;
-  // A version keeps its weight while its processes may still renew their registrations.
-  if (!best.has_weight && awaited_service_ != nullptr) {
-    for (const auto& [name, entry] : awaited_service_->versions) {
-      if (entry.weight_sum > 0) return {name};
-    }
-  }
   double total_weight = 0;
   size_t weighted_count = 0;
   size_t suitable_count = 0;

@@ -73,7 +73,6 @@ class VersionDraw {
 
   NodeServices& services_;
   const GatherRequest& request_;
-  const ServiceEntry* awaited_service_;  // May be null.
   std::vector<Candidate> candidates_;
 };
 
