@@ -322,6 +322,8 @@ struct CallProgressFrame {
   uint32_t remaining_time_us = 0;     // For kRunning and kWaiting: few such calls need longer.
   bool is_acknowledgement = false;  // For those two and kQueued: no retry has asked for the frame.
   std::optional<CallTimes> times;   // For kFailed, if `run` is kReturned.
+  // For kFailed: the host lacks the tree's version, but could answer without one.
+  bool has_unversioned_match = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -332,8 +334,11 @@ struct CallProgressFrame {
       if (Codec::kIsDecoder || is_acknowledgement)
         SerializeTrailingFields(codec, is_acknowledgement);
     }
-    if (progress == CallProgress::kFailed && (Codec::kIsDecoder || run != FailedRun::kNone))
+    if (progress == CallProgress::kFailed && (Codec::kIsDecoder || run != FailedRun::kNone || has_unversioned_match)) {
       SerializeTrailingFields(codec, run, nested_failover_count, times);
+      if (Codec::kIsDecoder || has_unversioned_match)
+        SerializeTrailingFields(codec, has_unversioned_match);
+    }
     if ((progress == CallProgress::kRunning || progress == CallProgress::kWaiting) &&
         (Codec::kIsDecoder || remaining_time_us > 0 || is_acknowledgement)) {
       SerializeTrailingFields(codec, remaining_time_us, is_acknowledgement);

@@ -215,8 +215,29 @@ TEST_F(VersionDeploymentTest, AGatherByHostUsesNoVersionUntilEachOfItsHostsHasIt
   }
 }
 
-// The remainder of K1963: the test states the right result, and expects that statement to fail.
-TEST_F(VersionDeploymentTest, KnownBugASlowSiblingThatNeedsAVersionFails) {
+// K2003.
+TEST_F(VersionDeploymentTest, AGatherByHostUsesNoVersionWhileOneHostHasOnlyAnother) {
+  for (const Duration handler_time : {0ms, 5ms}) {
+    SetUp();
+    for (const char* version : {"", "v2"}) StartLeaf(kLeafHost, {.version = version});
+    StartLeaf(kOtherLeafHost, {}).handler_time = handler_time;
+    StartAggregators("v1");
+    for (const bool is_one_gather : {true, false}) {
+      list_steps = [is_one_gather](uint64_t partition) {
+        GatherRequest request = AddressByHost(MakeServiceRequest(kTestService, {0, 1}),
+                                              partition == 0 ? kLeafHost : kOtherLeafHost);
+        if (is_one_gather) request.shards = {{kLeafHost}, {kOtherLeafHost}};
+        return std::vector<Step>{{request}};
+      };
+      EXPECT_EQ(RunTree().versions, Versions(4, ""));
+    }
+    StartLeaf(kOtherLeafHost, {.version = "v2"});
+    EXPECT_EQ(RunTree().versions, Versions(4, kError));
+  }
+}
+
+// K1963. For the first query, the test states the right result and expects that statement to fail.
+TEST_F(VersionDeploymentTest, KnownBugASlowSiblingThatNeedsAVersionFailsTheFirstQuery) {
   StartLeaf(kLeafHost, {.shard_ids = {0}}, kDocuments);
   StartLeaf(kLeafHost, {.shard_ids = {0}, .version = "v1", .weight = 0}, kDocuments);
   StartLeaf(kOtherLeafHost, {.shard_ids = {0}, .version = "v1"}).handler_time = 50ms;
@@ -226,20 +247,46 @@ TEST_F(VersionDeploymentTest, KnownBugASlowSiblingThatNeedsAVersionFails) {
   };
   const auto error_count = std::ranges::count(RunTree().versions, kError);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
+  for (int round = 0; round < 5; ++round, cluster->RunFor(5s))
+    EXPECT_EQ(RunTree().versions, Versions(2, "v1"));
 }
 
-// The remainder of K1964, likewise.
-TEST_F(VersionDeploymentTest, KnownBugAHostWithBothKindsOfRegistrationsDelaysEarlyReplies) {
+// U35. Only the second aggregator calls the dead host, and it replies after the usual wait.
+TEST_F(VersionDeploymentTest, ASlowSiblingAvoidsTheVersionOfADeadHostAfterOneQuery) {
+  StartLeaf(kLeafHost, {.shard_ids = {0}, .version = "v1"});
+  StartLeaf(kLeafHost, {.shard_ids = {1}, .version = "v1"}).handler_time = 50ms;
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0}, .version = "v2"});
+  StartLeaf(kRemoteHost, {.shard_ids = {1}, .version = "v2"});
+  StartAggregators();
+  cluster->GetHost(kRemoteHost).Kill();
+  GatherRequest request = MakeServiceRequest("aggregate", {0, 1}, "v2");
+  request.timeout = 300ms;
+  RunGather(request);
+  request.version.reset();
+  int failure_count = 0;
+  for (int round = 0; round < 20; ++round)
+    failure_count += RunQuery(request).versions == Versions(2, "v1") ? 0 : 1;
+  EXPECT_LE(failure_count, 1);
+}
+
+// K1964, with an expected failure as above.
+TEST_F(VersionDeploymentTest, KnownBugAHostWithBothKindsOfRegistrationsDelaysTheFirstQuery) {
   for (const char* version : {"", "v1"}) StartLeaf(kLeafHost, {.version = version});
   StartAggregators("v1");
   list_steps = [](uint64_t partition) {
     return std::vector<Step>{{AddressByHost(MakeServiceRequest(kTestService, {partition}))}};
   };
-  cluster->GetHost(2).Pause();
-  Observation& seen = Launch(MakeServiceRequest("aggregate", {0, 1}));
-  cluster->RunFor(50ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seen.results.contains(0)), "results");
-  EXPECT_TRUE(Finish(seen).results.contains(0));
+  const auto has_early_reply = [&] {
+    cluster->GetHost(2).Pause();
+    Observation& seen = Launch(MakeServiceRequest("aggregate", {0, 1}));
+    cluster->RunFor(50ms);
+    const bool has_reply = seen.results.contains(0);
+    cluster->GetHost(2).Resume();
+    EXPECT_EQ(Finish(seen).results.size(), 2);
+    return has_reply;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_early_reply()), "has_early_reply");
+  EXPECT_TRUE(has_early_reply());
 }
 
 // K1969.

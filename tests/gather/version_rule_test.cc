@@ -215,6 +215,34 @@ TEST_F(VersionTest, AnOldLibraryCannotNestAcrossNodesOnceTheServiceHasVersions) 
   }
 }
 
+// What remains of U7: neither the gather's node nor the host that answers knows the first version.
+// The test states the right result, and expects that statement to fail.
+TEST_F(VersionTest, KnownBugAnOldLibraryNestsAcrossNodesBesideAnUnknownVersion) {
+  StartLeaf(kLeafHost, {});
+  StartLeaf(kOtherLeafHost, {.version = "v1"});
+  Process& old_aggregator = *StartAggregators("").front();
+  old_aggregator.handler = [&](const ServiceCall& call) {
+    SimulatedHost& host = cluster->GetHost(kRemoteHost);
+    GatherRequest request = AddressByHost(MakeServiceRequest(kTestService, {0}));
+    request.deadline = host.GetLocalTime() + request.timeout;
+    request.reports_versions = false;
+    request.parent_call_id = call.call_id;
+    host.Submit(request, [&, call](const NodeReply& reply) {
+      for (const ShardResult& result : std::get<GatherProgress>(reply).results)
+        SendAnswer(old_aggregator, call, result.result ? GetText(result) : "error;");
+    });
+  };
+  StartLeaf(kLeafHost, {.shard_ids = {0}, .version = "v1"}, kDocuments);
+  list_steps = [](uint64_t /*partition*/) {
+    return std::vector<Step>{
+        {MakeServiceRequest(kDocuments, {0})},
+        {AddressByHost(MakeServiceRequest(kTestService, {1}), kOtherLeafHost)}};
+  };
+  const std::vector<std::string> versions = RunTree().versions;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(versions, testing::Not(ElementsAre("", "v1", "v1"))),
+                          "versions");
+}
+
 // U34, which is open.
 TEST_F(VersionTest, ACanaryWithMoreShardsGetsItsShareUnlessTheTreeNeedsThem) {
   StartLeaf(kLeafHost, {.shard_ids = ListIds(0, 4), .version = "v1"});

@@ -27,7 +27,7 @@ class CallResponder {
   // Tells the lead that the call waits or runs, or that its reply waits for the port.
   void Acknowledge(Call& call);
   void SendProgress(HostId lead, CallKey key, CallProgress progress);
-  void SendError(HostId lead, CallKey key, const Error& error);
+  void SendError(HostId lead, CallKey key, const Error& error, bool has_unversioned_match = false);
   // Proposes the call's demotion, because the workers' plan has rejected it.
   void SendProposal(const Call& call, std::vector<CoflowId> competitors);
   // Call after the first Respond to an answer.

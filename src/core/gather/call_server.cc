@@ -215,7 +215,12 @@ void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, Re
       frame.body && (frame.body->declinable_targets >> target_index & 1) != 0;
   const Result<CallRoute> route =
       is_new ? RouteNewCall(*frame.body, frame.targets[target_index]) : CallRoute{};
-  if (!route) return responder_.SendError(lead, key, route.error());
+  if (!route) {
+    return responder_.SendError(
+        lead, key, route.error(),
+        route.error().code == ErrorCode::kNotFound &&
+            service_table_.HasUnversionedMatch(*frame.body, frame.targets[target_index]));
+  }
   const CallVerdict verdict = is_new && is_declinable
                                   ? JudgeCall(frame, *route->service, deadline, is_read_late)
                                   : CallVerdict::kRun;

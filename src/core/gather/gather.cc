@@ -304,6 +304,10 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
         services_.now + std::max(GetAge(), std::min(request_.timeout / 8, kMinTentativeTime));
   }
   if (*verdict == GatherVersion::Verdict::kAccept) return true;
+  if (version_.GetTentativeFinality() >= VersionFinality::kPartial ||
+      services_.now >= tentative_expiry_) {
+    history_->GetSiblingHistory().RecordConflict(services_.now);
+  }
   if (version_.GetTentativeFinality() >= VersionFinality::kPartial &&
       GetAge() > request_.timeout / 2)
     history_->SetPartialVersionTime(services_.now + kPartialVersionBackoff);
@@ -323,10 +327,12 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
 
 Time Gather::GetCommitTime() const {
   if (phase_ == Phase::kEnded || delivered_bytes_ > kMaxTentativeBytes) return Time::min();
-  // A later sibling may be unable to follow.
-  if (version_.GetTentativeFinality() == VersionFinality::kPartial)
-    return request_.deadline - request_.timeout / 4;
-  return std::min(tentative_expiry_, GetStartTime() + request_.timeout / 2);
+  const bool is_partial = version_.GetTentativeFinality() == VersionFinality::kPartial;
+  const Time latest_time =
+      is_partial ? request_.deadline - request_.timeout / 4 : GetStartTime() + request_.timeout / 2;
+  return history_->GetSiblingHistory().ExpectsConflict(services_.now, is_partial)
+             ? latest_time
+             : std::min(tentative_expiry_, latest_time);
 }
 
 void Gather::EndTentativeReplies() {
@@ -498,6 +504,13 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   if (frame.progress != CallProgress::kFailed) {
     ShardTable::RecordProgress(*shard, peer, frame, services_.now);
     return monitor_.HandleProgress(*shard, peer, frame);
+  }
+  // Like a reply of that host's version, its refusal is overruled by a host that has no versions.
+  if (frame.has_unversioned_match &&
+      !AcceptVersion(*shard, peer,
+                     {.registration = RegistrationKind::kVersioned,
+                      .finality = VersionFinality::kPartial})) {
+    return;
   }
   shard->last_error =
       std::make_unique<Error>(Error{frame.error_code, std::string(AsText(frame.error_message))});
@@ -767,6 +780,8 @@ bool Gather::Poll() {
       services_.environment.SendReply(handle_, GatherProgress{.update = progress_.update});
     }
     const bool is_complete = miss_reason_ == MissReason::kNone;
+    if (is_complete && version_.GetTentativeFinality() == VersionFinality::kPartial)
+      history_->GetSiblingHistory().RecordPartialAgreement(services_.now);
     progress_.update = {.status = is_complete ? Status::kComplete : Status::kMissed,
                         .miss_reason = miss_reason_};
     progress_.report_time = services_.now;

@@ -6,6 +6,7 @@
 #include "core/gather/budgets.h"
 #include "core/gather/queue_time_average.h"
 #include "core/services.h"
+#include "core/gather/sibling_history.h"
 
 namespace coflow {
 
@@ -76,12 +77,14 @@ class ServiceHistory {
   LatencyEstimator& GetArrivalDelay() { return arrival_delay_; }
   QueueTimeAverage& GetQueueTime() { return queue_time_; }
   FailoverBudget& GetFailoverBudget() { return failover_budget_; }
+  SiblingHistory& GetSiblingHistory() { return sibling_history_; }
   // Before this time, its calls have SharedTree::forbids_partial_version.
   [[nodiscard]] Time GetPartialVersionTime() const { return partial_version_time_; }
   void SetPartialVersionTime(Time time) { partial_version_time_ = time; }
 
  private:
   Time partial_version_time_ = Time::min();
+  SiblingHistory sibling_history_;
   QueueTimeAverage queue_time_;
   FailoverBudget failover_budget_;
   LatencyEstimator handler_time_;

@@ -174,6 +174,13 @@ Result<CallRoute> ServiceTable::Route(const RequestBody& body, const CallTarget&
   return tl::unexpected(directory_.ExplainRefusal(std::move(route.error()), query));
 }
 
+bool ServiceTable::HasUnversionedMatch(const RequestBody& body, const CallTarget& target) const {
+  const auto found =
+      services_by_name_.find(ServiceNameView(body.service_owner_uid, AsText(body.service)));
+  return found != services_by_name_.end() &&
+         ReadCallAddress(found->second, body, target).has_unversioned_match;
+}
+
 Result<CallRoute> ServiceTable::FindRoute(const RequestBody& body, const CallTarget& target) {
   const HostId host = services_.options.host;
   const ServiceNameView name(body.service_owner_uid, AsText(body.service));

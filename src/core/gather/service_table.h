@@ -34,6 +34,8 @@ class ServiceTable {
   void SetPublishing(bool is_publishing) { directory_.SetRegistrationsHidden(!is_publishing); }
   // Fails unless a service has workers for the call, and its caller may use them.
   Result<CallRoute> Route(const RequestBody& body, const CallTarget& target);
+  // See CallAddress::has_unversioned_match.
+  [[nodiscard]] bool HasUnversionedMatch(const RequestBody& body, const CallTarget& target) const;
   // Queues `call`, which is in no queue, at the best service for its shard and version, if any.
   bool RerouteCall(Call& call);
   // Null unless the service has a registration.
