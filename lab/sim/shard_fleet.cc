@@ -38,7 +38,23 @@ ShardFleet::ShardFleet(SimulatedCluster& cluster, std::vector<uint64_t> shard_id
 
 void ShardFleet::StartChanges(Time end_time) {
   end_time_ = end_time;
+  RecordStableShards();
   if (!is_changing_) RunNextStep();
+}
+
+void ShardFleet::RecordStableShards() {
+  for (Process& process : processes_) {
+    if (!process.is_unreliable && process.request_id != 0) process.stable_ids = process.shard_ids;
+  }
+}
+
+bool ShardFleet::HasStableReplica(uint64_t shard_id, std::string_view version) const {
+  // A gather that has found no registration reports "".
+  const bool accepts_any_version = version.empty() && !processes_.front().version.empty();
+  return std::ranges::any_of(processes_, [&](const Process& process) {
+    return (accepts_any_version || process.version == version) &&
+           process.stable_ids.contains(shard_id);
+  });
 }
 
 void ShardFleet::RunNextStep() {
@@ -58,6 +74,7 @@ void ShardFleet::FinishStepAfter(Duration delay) {
 }
 
 void ShardFleet::Publish(Process& process) {
+  std::erase_if(process.stable_ids, [&](uint64_t id) { return !process.shard_ids.contains(id); });
   SimulatedHost& host = cluster_.GetHost(process.host);
   if (!host.IsClientRunning() || (process.request_id == 0 && process.shard_ids.empty()))
     return FinishStepAfter(1ms);
@@ -108,6 +125,7 @@ void ShardFleet::HandleClientStop(HostId host) {
     if (process.host != host) continue;
     process.request_id = 0;
     process.unconfirmed_count = 0;
+    process.stable_ids.clear();
     process.loaded_shards.clear();
   }
 }

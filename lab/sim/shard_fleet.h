@@ -28,6 +28,10 @@ class ShardFleet final : public SimulatedJob {
 
   // Makes random changes, one after the other, and starts none after `end_time`.
   void StartChanges(Time end_time);
+  // StartChanges does this too.
+  void RecordStableShards();
+  // Whether one process has served the shard without a break since RecordStableShards.
+  [[nodiscard]] bool HasStableReplica(uint64_t shard_id, std::string_view version) const;
   [[nodiscard]] bool IsChanging() const { return is_changing_; }
   [[nodiscard]] uint64_t GetStepCount() const { return step_number_; }
 
@@ -45,6 +49,8 @@ class ShardFleet final : public SimulatedJob {
     // What it can answer: the above, and what its unconfirmed updates have replaced.
     std::set<std::pair<uint64_t, std::string>> loaded_shards;
     int unconfirmed_count = 0;
+    std::set<uint64_t> stable_ids;  // See HasStableReplica.
+
     uint64_t request_id = 0;  // 0 unless it is registered.
   };
 

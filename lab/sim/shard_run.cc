@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "base/check.h"
 #include "sim/frame_format.h"
 #include "sim/shard_fleet.h"
 #include "sim/version_tree_job.h"
@@ -92,6 +93,7 @@ class ShardRun final : private SimulatedJob, private EventSink {
       trees_.StartQuery(/*must_succeed=*/true);
       cluster_.RunFor(2 * kShardQueryInterval);
     }
+    if (report_.seed % 4 == 3) RestartAllHosts();
     cluster_.RunFor(3 * kShardQueryTimeout);
     CheckJoinerIds();
     if (const uint64_t count = cluster_.SumMetrics().running_gathers; count != 0)
@@ -108,6 +110,7 @@ class ShardRun final : private SimulatedJob, private EventSink {
     std::vector<std::string> entries;
     std::vector<HostId> hosts;
     std::set<uint32_t> replied_indexes;
+    std::map<uint64_t, Error> errors;  // By shard id.
     std::string version;
     std::string failure;  // Empty if it is complete.
   };
@@ -164,6 +167,29 @@ class ShardRun final : private SimulatedJob, private EventSink {
         }
       });
     }
+  }
+
+  // The processes keep running, and no host remembers their records.
+  void RestartAllHosts() {
+    cluster_.RunFor(1s);
+    fleet_.RecordStableShards();
+    restarted_hosts_.clear();
+    for (HostId host = 0; host < cluster_.GetOptions().host_count; ++host) {
+      cluster_.GetHost(host).Kill();
+      const Duration downtime(std::llround(sampler_.DrawLogUniform(1e6, 5e8)));
+      cluster_.GetQueue().Schedule(cluster_.GetTime() + downtime,
+                                   [this, host] { COFLOW_CHECK(cluster_.GetHost(host).Start()); });
+    }
+    RunQueries(kShardRecoveryTime / kShardQueryInterval, /*must_succeed=*/false,
+               /*runs_trees=*/false);
+    cluster_.RunFor(kShardRecoveryTime);
+    RunQueries(kRecoveryQueryCount, /*must_succeed=*/true, /*runs_trees=*/false);
+  }
+
+  // `error` is that of a shard of the search.
+  void CheckShardAbsence(uint64_t shard_id, std::string_view version, const Error& error) {
+    if (error.code == ErrorCode::kNotFound && fleet_.HasStableReplica(shard_id, version))
+      AddViolation("shards/false-absence", error.message);
   }
 
   // `error` is that of the aggregator of `partition`.
@@ -292,8 +318,11 @@ class ShardRun final : private SimulatedJob, private EventSink {
     request.reports_versions = true;
     host.Submit(request, [this, request, on_result = std::move(on_result),
                           result = GatherResult()](const NodeReply& reply) mutable {
-      if (const auto* error = std::get_if<Error>(&reply))
+      if (const auto* error = std::get_if<Error>(&reply)) {
+        if (request.service == ShardFleet::kService && request.version)
+          CheckShardAbsence(request.shard_ids.front(), *request.version, *error);
         return on_result({.failure = error->message});
+      }
       const auto& progress = std::get<GatherProgress>(reply);
       for (const ShardResult& shard : progress.results) AddReply(request, shard, result);
       if (!progress.update || !IsTerminal(progress.update->status)) return;
@@ -310,6 +339,7 @@ class ShardRun final : private SimulatedJob, private EventSink {
       result.failure += shard.result.error().message + "; ";
       if (request.service == kAggregatorService)
         CheckAbsence(request.shard_ids[shard.shard_index], shard.result.error());
+      result.errors.emplace(request.shard_ids[shard.shard_index], shard.result.error());
       return;
     }
     result.replied_indexes.insert(shard.shard_index);
@@ -340,6 +370,9 @@ class ShardRun final : private SimulatedJob, private EventSink {
                    fmt::format("a gather of {} reports version {:?}, expected {:?}, and has the "
                                "reply {}",
                                request.service, update.version, expected, entry));
+    }
+    for (const auto& [shard_id, error] : result.errors) {
+      if (request.service == ShardFleet::kService) CheckShardAbsence(shard_id, expected, error);
     }
     std::vector<uint32_t> absent;
     for (uint32_t index = 0; index < request.shard_ids.size(); ++index) {
