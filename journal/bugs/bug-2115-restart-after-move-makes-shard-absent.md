@@ -1,6 +1,6 @@
 # K2115: A moved shard is absent if its new host is briefly unavailable
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients, versions and connectors, in a load with moves and crashes.
@@ -12,4 +12,6 @@ although the lead's directory lists the new host: in 6 of 10 restarts, and alway
 
 **Cause.** The second pass of `ReplicaSwitcher::TryFailOver` asks the old host again, which has left the directory's list. `Gather::HandleProgress` reports that last refusal, and corrects it only if the shard has no replica at all.
 
-**Tests.** Script: `operations/restart_after_move_makes_shard_absent`, also with `--handler-error`.
+**Fix.** A refusal becomes `kUnavailable` while the directory lists any other replica.
+
+**Tests.** `VersionTest.RefusalOfOneReplicaDoesNotMakeAShardAbsent`. Script: `operations/restart_after_move_makes_shard_absent`, also with `--handler-error`.

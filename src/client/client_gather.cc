@@ -160,7 +160,8 @@ GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_
 }
 
 GatherHandle Client::Impl::StartGather(const GatherOptions& options, ReplyCallback on_reply,
-                                       Callback<GatherUpdate> on_update, bool needs_notice, const std::string& tree_version) const {
+                                       Callback<GatherUpdate> on_update, bool needs_notice,
+                                       const std::string& tree_version) const {
   // A callback may destroy the client, `options` or the parent before this function returns.
   const std::shared_ptr<DaemonConnection> connection = this->connection;
   const auto parent = options.parent != nullptr ? std::optional(*options.parent) : std::nullopt;

@@ -42,7 +42,8 @@ struct Client::Impl {
                  HostId receiver, Callback<> on_result) const;
   // Without a parent, a gather can still have the `tree_version` of the call that it is for.
   [[nodiscard]] GatherHandle StartGather(const GatherOptions& options, ReplyCallback on_reply,
-                                         Callback<GatherUpdate> on_update, bool needs_notice, const std::string& tree_version = {}) const;
+                                         Callback<GatherUpdate> on_update, bool needs_notice,
+                                         const std::string& tree_version = {}) const;
   // As ReadAsync. The job calls the returned function if it no longer wants the result.
   [[nodiscard]] std::function<void()> StartRead(const CoflowSpec& spec,
                                                 std::vector<FlowId> flow_ids,

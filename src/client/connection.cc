@@ -7,8 +7,8 @@
 #include "base/background.h"
 #include "base/options.h"
 #include "client/admin_client.h"
-#include "ipc/time_namespace.h"
 #include "ipc/registration_locks.h"
+#include "ipc/time_namespace.h"
 
 namespace coflow {
 namespace {

@@ -278,8 +278,9 @@ void GatherSession::UpdateRegistrationLocks() {
   for (const auto& [request_id, service] : services_) {
     if (!service.was_registered || service.is_retired) continue;
     const bool has_shard_ids = !std::get<ServeRequest>(service.request).options.shard_ids.empty();
-    locks.emplace(has_shard_ids ? PendingRenewals::kWithShardIds : PendingRenewals::kWithoutShardIds,
-                  service.confirmed_boot_id);
+    locks.emplace(
+        has_shard_ids ? PendingRenewals::kWithShardIds : PendingRenewals::kWithoutShardIds,
+        service.confirmed_boot_id);
   }
   if (locks == registration_locks_) return;
   registration_locks_ = std::move(locks);

@@ -134,7 +134,8 @@ std::string ChoosePublishedAddress(const SeedQueryResult& result) {
 
 }  // namespace
 
-Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_port, BootId boot_id, bool* is_seed_absent) {
+Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_port, BootId boot_id,
+                                  bool* is_seed_absent) {
   Result<HostConfig> host = BuildJoinerHost(options);
   if (!host) return tl::unexpected(host.error());
   // A job can change its working directory before a reload.
@@ -155,13 +156,15 @@ Result<JoinedCluster> JoinCluster(const JoinOptions& options, bool uses_seed_por
     Result<SeedQuery> ipv6_query = BuildSeedQuery(ipv6_options, uses_seed_port, key_file);
     if (!ipv6_query) return tl::unexpected(ipv6_query.error());
     ipv6_query->boot_id = boot_id;  // The first query has sent nothing.
-    if (auto ipv6_result = QuerySeeds(*ipv6_query); ipv6_result && ipv6_result->lookup_error.empty()) {
+    if (auto ipv6_result = QuerySeeds(*ipv6_query);
+        ipv6_result && ipv6_result->lookup_error.empty()) {
       query = std::move(ipv6_query);
       result = std::move(ipv6_result);
     }
   }
   if (auto checked = CheckSeedResult(options, key_file, *result); !checked) {
-    if (is_seed_absent != nullptr) *is_seed_absent = checked.error().code == ErrorCode::kUnavailable;
+    if (is_seed_absent != nullptr)
+      *is_seed_absent = checked.error().code == ErrorCode::kUnavailable;
     return tl::unexpected(checked.error());
   }
 

@@ -94,8 +94,9 @@ GatherHandle StartGatherCall(Client& client, const BridgeCallTable& parent_calls
       parent || options->version ? "" : GetMetadataValue(writer->GetContext(), kVersionKey);
   const auto call = std::make_shared<GatherCall>(client, *options, std::move(writer));
   return Client::Impl::Get(client).StartGather(
-      *options,
-      SerializeCallback(ReplyCallback([call](Reply reply) { call->HandleReply(std::move(reply)); })),
+      *options, SerializeCallback(ReplyCallback([call](Reply reply) {
+        call->HandleReply(std::move(reply));
+      })),
       SerializeCallback(Callback<GatherUpdate>(
           [call](const Result<GatherUpdate>& update) { call->HandleUpdate(update); })),
       /*needs_notice=*/true, tree_version);

@@ -95,8 +95,10 @@ class SeedExchange {
     for (size_t index = 0; index < asked_count_; ++index) {
       if (seeds_[index].is_done) continue;
       const std::vector<std::byte> datagram = SealJoinRequest(
-          sealer_, {.nonce = query_.boot_id + index, .needs_id = true, .address = query_.address,
- .is_bound_to_all_addresses = IsWildcardAddress(query_.bind_address)});
+          sealer_, {.nonce = query_.boot_id + index,
+                    .needs_id = true,
+                    .address = query_.address,
+                    .is_bound_to_all_addresses = IsWildcardAddress(query_.bind_address)});
       const SocketAddress& address = seeds_[index].address;
       if (sendto(descriptor_, datagram.data(), datagram.size(), MSG_DONTWAIT, address.GetSockaddr(),
                  address.GetSize()) < 0) {

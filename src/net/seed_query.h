@@ -36,7 +36,7 @@ struct SeedQueryResult {
   std::optional<SocketAddress> refusing_address;  // Its host has another active key.
   std::optional<SeedAddress> own_seed;            // That is this query's own socket.
   std::string lookup_error;  // Empty unless the look-ups of all names have failed.
-  int send_error = 0;                             // The last `errno`.
+  int send_error = 0;        // The last `errno`.
 };
 
 // Blocks until the first response or kJoinTimeout, and less if this host is a seed itself.

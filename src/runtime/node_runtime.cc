@@ -8,10 +8,10 @@
 #include "client/session.h"
 #include "config/key_file.h"
 #include "core/user_counts.h"
+#include "ipc/registration_locks.h"
 #include "runtime/log.h"
 #include "runtime/process.h"
 #include "store/directory_id.h"
-#include "ipc/registration_locks.h"
 
 namespace coflow {
 namespace {
@@ -310,8 +310,8 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   const Duration busy_time = end_time - start_time;
   node_->NoteBusyTime(busy_time + link_->TakeExcessBusyTime(busy_time));
   iterations_.RecordIteration(busy_time);
-  const Time timeout = std::min(
-      {node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(), CheckDisk(), CheckSeeds(), renewal_check_time_});
+  const Time timeout = std::min({node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(),
+                                 CheckDisk(), CheckSeeds(), renewal_check_time_});
   // A disconnection is an input, which a Poll must follow.
   if (timeout <= end_time || clients_->GetConnectionCount() != connection_count)
     return tasks_.Wake();

@@ -176,8 +176,9 @@ void NodeRuntime::HandleJoinRequest(const ReceivedDatagram& datagram) {
   }
   const auto request = DecodeJoinMessage<JoinRequest>(datagram.plaintext);
   if (!request || stop_phase_ != StopPhase::kRunning) return;
-  JoinResponse response{.nonce = request->nonce,
-                        .source_address = ChooseJoinerAddress(*request, datagram.source.Unmap(), host_.address)};
+  JoinResponse response{
+      .nonce = request->nonce,
+      .source_address = ChooseJoinerAddress(*request, datagram.source.Unmap(), host_.address)};
   if (!request->needs_id) return SendJoinResponse(Encode(response));
   const std::string& address =
       request->address.empty() ? response.source_address : request->address;

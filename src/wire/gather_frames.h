@@ -334,7 +334,8 @@ struct CallProgressFrame {
       if (Codec::kIsDecoder || is_acknowledgement)
         SerializeTrailingFields(codec, is_acknowledgement);
     }
-    if (progress == CallProgress::kFailed && (Codec::kIsDecoder || run != FailedRun::kNone || has_unversioned_match)) {
+    if (progress == CallProgress::kFailed &&
+        (Codec::kIsDecoder || run != FailedRun::kNone || has_unversioned_match)) {
       SerializeTrailingFields(codec, run, nested_failover_count, times);
       if (Codec::kIsDecoder || has_unversioned_match)
         SerializeTrailingFields(codec, has_unversioned_match);

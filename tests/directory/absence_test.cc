@@ -587,6 +587,24 @@ TEST_F(AbsenceTest, HostThatStartsDuringAPartitionLearnsTheShardsOfTheLostHosts)
   ExpectShardError(GetMachine(5), kUnservedShard, ErrorCode::kNotFound);
 }
 
+// K2123. The records of the killed joiners must not displace that of a member.
+TEST_F(AbsenceTest, LoadKeepsEveryRecentlyLostJoiner) {
+  Start({.listed_count = 3}, 1);
+  ServeOwnShards();
+  network->RunFor(1s);
+  GetMachine(3).Kill();
+  KillJoiners(300);
+  Machine& lead = GetMachine(0);
+  lead.Stop();
+  lead.StartListed();
+  network->RunFor(5s);
+  const auto replies = lead.Gather({3}, "query", 100ms);
+  WaitForGather(replies);
+  const auto& results = std::get<GatherProgress>(replies->back()).results;
+  EXPECT_THAT(results.at(0).result.error().message,
+              testing::HasSubstr(fmt::format("host {} did", GetMachine(3).GetHostId())));
+}
+
 // K1781.
 TEST_F(AbsenceTest, KilledJoinersDoNotDelayAMerge) {
   Start({.listed_count = 3});

@@ -358,6 +358,24 @@ TEST_F(VersionTest, TheVersionsOfASuspectedHostDoNotCount) {
   EXPECT_THAT(RunTree("v1").versions, ElementsAre("", ""));
 }
 
+// K2115. The lead has not learned that the first replica has given the shard up.
+TEST_F(VersionTest, RefusalOfOneReplicaDoesNotMakeAShardAbsent) {
+  Process& old_replica = StartLeaf(kLeafHost, {.shard_ids = {0, 1}});
+  StartLeaf(kOtherLeafHost, {.shard_ids = {0}});
+  BlockRecords({0});
+  cluster->GetHost(kLeafHost).Submit(
+      ServiceUpdateRequest{old_replica.request_id, {.shard_ids = {{1}}}});
+  cluster->GetHost(kOtherLeafHost).Kill();
+  cluster->GetHost(kOtherLeafHost).StopClient();
+  ASSERT_TRUE(cluster->GetHost(kOtherLeafHost).Start());
+  cluster->RunFor(100ms);
+  for (const HostId host : {kLeafHost, kOtherLeafHost}) {
+    GatherRequest request = MakeServiceRequest(kTestService, {0});
+    request.preferred_hosts = {host};
+    EXPECT_EQ(RunGather(request).results.at(0).result.error().code, ErrorCode::kUnavailable);
+  }
+}
+
 // K2110.
 TEST_F(VersionTest, UnversionedRegistrationsOfWeightZeroDoNotReplaceASilentVersion) {
   StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .weight = 0});

@@ -341,7 +341,11 @@ def test_gathers_of_a_middle_tier_use_the_version_of_its_call(
         return f"{request.version}:{request.shard_id}:{list(request.metadata)};".encode()
 
     def aggregate(payload: bytes, context: Any) -> bytes:
-        metadata = [pair for pair in context.invocation_metadata() if pair.key not in ["secret", *omitted_keys]]
+        metadata = [
+            pair
+            for pair in context.invocation_metadata()
+            if pair.key not in ["secret", *omitted_keys]
+        ]
         replies = b""
         for service, shard in (("index", {"id": 7}), ("unversioned", {"replicas": [0]})):
             request = deployment.messages.GatherRequest(

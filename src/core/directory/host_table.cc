@@ -91,7 +91,6 @@ void HostTable::HandleShutdown(HostId host) {
   pusher_.QueueRecord(host, services_.options.host);
 }
 
-// It counts as expired, or each load would renew it.
 void HostTable::AddLostRecord(const RecordFrame& frame, std::vector<std::byte> bytes) {
   const HostId host = frame.host;
   const Membership& membership = *services_.options.membership;
@@ -106,7 +105,9 @@ void HostTable::AddLostRecord(const RecordFrame& frame, std::vector<std::byte> b
   if (!membership.Contains(host) && peers_.GetBootId(host) == 0 && !seeds_.contains(host))
     services_.environment.SetPeerAddress(host, record->address);
   AddLostHost(host);
-  ExpireTombstone(host, stored);
+  if (frame.membership_seconds == 0) return ExpireTombstone(host, stored);
+  tombstones_.emplace_back(services_.now, host);
+  expiry_timer_.SetIfEarlier(services_.now + kTombstoneLifetime);
 }
 
 void HostTable::RefuseJoiner(HostId host, RecordVersion version) {
@@ -229,7 +230,8 @@ bool HostTable::IsUnconfirmed(HostId host) const {
          (peers_.HasCapability(host, Capability::kDirectory) && lost_hosts_.Contains(host));
 }
 
-std::optional<HostId> HostTable::FindUnconfirmedHost(absl::FunctionRef<bool(HostId)> accepts_host) const {
+std::optional<HostId> HostTable::FindUnconfirmedHost(
+    absl::FunctionRef<bool(HostId)> accepts_host) const {
   for (auto host = unconfirmed_hosts_.begin(); host != unconfirmed_hosts_.end();) {
     if (!IsUnconfirmed(*host)) {
       host = unconfirmed_hosts_.erase(host);

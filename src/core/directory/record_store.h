@@ -18,8 +18,8 @@ struct StoredRecord {
   Time membership_end_time = Time::min();
   // Where this version is in the RecordPusher's log; 0 if it has not been queued.
   uint64_t log_position = 0;
-  bool is_listed = false;  // It is live, or has been suspected only for a short time.
-  bool is_lost = false;    // It was listed, and its suspicion has not been refuted.
+  bool is_listed = false;        // It is live, or has been suspected only for a short time.
+  bool is_lost = false;          // It was listed, and its suspicion has not been refuted.
   bool awaits_renewals = false;  // As in the HostRecord.
 
   [[nodiscard]] bool IsLive() const { return version.state == RecordState::kLive; }

@@ -34,8 +34,8 @@ void RecordTransport::PostRenewals(HostId peer, HostId host, const RenewalTable:
             Encode(entry.registrations), sent, options);
 }
 
-void RecordTransport::PostParts(HostId peer, RecordFrame frame, Bytes bytes,
-                                SentSize& sent, const RecordOptions& options) {
+void RecordTransport::PostParts(HostId peer, RecordFrame frame, Bytes bytes, SentSize& sent,
+                                const RecordOptions& options) {
   frame.request_id = options.request_id;
   frame.size = static_cast<uint32_t>(bytes.size());
   for (; frame.part_index < CountParts(bytes.size()); ++frame.part_index) {

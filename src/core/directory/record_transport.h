@@ -50,8 +50,8 @@ class RecordTransport {
     uint64_t missing_parts = 0;  // One bit for each.
   };
 
-  void PostParts(HostId peer, RecordFrame frame, Bytes bytes,
-                 SentSize& sent, const RecordOptions& options);
+  void PostParts(HostId peer, RecordFrame frame, Bytes bytes, SentSize& sent,
+                 const RecordOptions& options);
 
   NodeServices& services_;
   Transmitter& transmitter_;

@@ -168,12 +168,13 @@ void CallResponder::SendProgress(HostId lead, CallKey key, CallProgress progress
   transmitter_.Post(lead, CallProgressFrame{key.first, key.second, progress});
 }
 
-void CallResponder::SendError(HostId lead, CallKey key, const Error& error, bool has_unversioned_match) {
+void CallResponder::SendError(HostId lead, CallKey key, const Error& error,
+                              bool has_unversioned_match) {
   SendFailure(lead, {.key = key.first,
                      .shard_index = key.second,
                      .error_code = error.code,
                      .error_message = AsBytes(error.message),
-.has_unversioned_match = has_unversioned_match});
+                     .has_unversioned_match = has_unversioned_match});
 }
 
 void CallResponder::SendFailure(HostId lead, CallProgressFrame frame) {

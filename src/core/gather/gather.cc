@@ -506,10 +506,9 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
     return monitor_.HandleProgress(*shard, peer, frame);
   }
   // Like a reply of that host's version, its refusal is overruled by a host that has no versions.
-  if (frame.has_unversioned_match &&
-      !AcceptVersion(*shard, peer,
-                     {.registration = RegistrationKind::kVersioned,
-                      .finality = VersionFinality::kPartial})) {
+  if (frame.has_unversioned_match && !AcceptVersion(*shard, peer,
+                                                    {.registration = RegistrationKind::kVersioned,
+                                                     .finality = VersionFinality::kPartial})) {
     return;
   }
   shard->last_error =

@@ -5,8 +5,8 @@
 
 #include "core/gather/budgets.h"
 #include "core/gather/queue_time_average.h"
-#include "core/services.h"
 #include "core/gather/sibling_history.h"
+#include "core/services.h"
 
 namespace coflow {
 

@@ -113,8 +113,11 @@ Error ShardResolver::ExplainFailure(const GatherRequest& request, size_t shard_i
   const std::string version = request.served_version.value_or("");
   const uint32_t owner_uid = request.service_owner_uid.value_or(0);
   const uint64_t shard_id = request.shard_ids[shard_index];
-  if (!FindReplicas(request, shard_index).empty()) {
+  if (const ReplicaList replicas = FindReplicas(request, shard_index); !replicas.empty()) {
     if (error.code != ErrorCode::kNotFound) return error;
+    // The refusal of one host says nothing about the others.
+    if (replicas != ReplicaList{host})
+      return {ErrorCode::kUnavailable, error.message + ", and no other replica has replied"};
     return directory_.ExplainOutdatedRecord(std::move(error), host,
                                             {owner_uid, request.service, version, shard_id});
   }
@@ -131,19 +134,21 @@ Error ShardResolver::ExplainFailure(const GatherRequest& request, size_t shard_i
       return MakeError(ErrorCode::kUnavailable,
                        "only versions of weight 0 have shard {} of service {:?}, and a host that "
                        "is silent or has restarted may serve another",
-                       shard_id, request.service).value();
+                       shard_id, request.service)
+          .value();
     }
     return MakeError(ErrorCode::kUnavailable,
                      "the versions of service {:?} have changed since the gather chose {:?}, and "
                      "only another has shard {}",
-                     request.service, version, shard_id).value();
+                     request.service, version, shard_id)
+        .value();
   }
   // A gather that has found no replica at all has chosen no version.
   const bool has_version = request.version || service != nullptr;
   return directory_.ExplainAbsence(
-      std::move(not_found), {owner_uid, request.service,
-                             has_version ? std::optional<std::string_view>(version) : std::nullopt,
-                             shard_id});
+      std::move(not_found),
+      {owner_uid, request.service,
+       has_version ? std::optional<std::string_view>(version) : std::nullopt, shard_id});
 }
 
 }  // namespace coflow

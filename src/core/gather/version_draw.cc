@@ -80,8 +80,7 @@ size_t VersionReplicas::CountShards() const {
 VersionDraw::VersionDraw(NodeServices& services, const Directory& directory,
                          ReplicaSelector& selector, const ServiceEntry& service,
                          const GatherRequest& request)
-    : services_(services),
-      request_(request) {
+    : services_(services), request_(request) {
   std::vector<uint64_t> ids = request.shard_ids;
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
