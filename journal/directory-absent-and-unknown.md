@@ -20,7 +20,6 @@ A suspected host's last record stays in a second index, so its shards are `unava
 - Waiting for a loaded source without any other end: hosts that start together would wait for each other.
 - A fixed limit on the wait: the second joiner of K1775 cannot tell a chain from a cycle, and would answer wrongly after the limit. The flag `awaits_silent_hosts` tells them apart.
   It is not passed on, because a seed that restarts through its own joiner would then wait for itself.
-- `unavailable` for every unknown shard while any listed host is lost. In a large fleet one always is, so `not_found` would disappear.
 - Holding a gather until its deadline: one unknown shard would cost the replies of all others.
 
 **What failed.** Probing all seeds made two joiners with one id displace each other's verification at both seeds, so neither record arrived (seed 3100104 of `shards`).
@@ -31,10 +30,6 @@ A listed host that starts to gossip now sends digests to the listed hosts withou
 
 **Costs.**
 - A gather for an unserved shard waits up to 1 s after a simultaneous start, and up to 3 s on a new cluster of joiners or of hosts without data directories, as do `ListHosts` and `coflow hosts` there.
-- The shards of a killed host are `unavailable` until it returns, is removed from the cluster file, or is displaced by 128 later joiners.
-
-**Limits.** A lead that has lost only a minority still answers `not_found` for a shard that a lost host took on after the partition began. No host on its side has seen that registration.
-The same holds for all shards of a lost host if the lead has since loaded from a host of 0.7.0.
 
 ## Renewals
 
@@ -42,12 +37,11 @@ The same holds for all shards of a lost host if the lead has since loaded from a
 and the host as a lead (K2007).
 
 **Decision.** Only a process withdraws its registration, so only a later record of the *same* incarnation shows that. What disappears with an incarnation goes to the `RenewalTable` for 30 s, the time after which
-an access list also counts as ended. A shard leaves the table when its host lists it again, or when another host takes it on. If the host is silent at the end, its shards join its lost record.
+an access list also counts as ended. A shard leaves the table when its host lists it again.
 A host fills its own entry from its previous record, and a load copies the entries with their remaining times. The departure of a joiner counts as the end of an incarnation, since its daemon may be restarting.
 
 | Option | Why not |
 |---|---|
-| A flag in the record while the host awaits renewals | It names no shards, so a rolling restart would make every unserved shard `unavailable` |
 | The host publishes the shards that it awaits | It does not know them if it publishes before its load ends, after a departure, or under another id |
 | Await a departed joiner's shards only if its last record has `is_stopping` | The ShutdownFrame overtakes that record, and the hosts then pass on only the tombstone |
 | Await without a limit | The shards of a process that has ended during the restart would never be absent |
@@ -55,4 +49,32 @@ A host fills its own entry from its previous record, and a load copies the entri
 **Costs.** The shards of a process that ends while its daemon is down, or with its joiner, can be `unavailable` for 30 s before they are `not_found`. No record has the registrations without ids,
 so a host that may have restarted answers `unavailable` for every service that it lacks in its first second.
 
-**Limits.** If all hosts restart together, no record survives, and a process that renews over 3 s late is `not_found` meanwhile (K2022). So is one that renews over 30 s late, or a service without ids that is over 1 s late.
+## One rule
+
+**Problem.** `not_found` was the default, and each fix added a case in which it was not: lost hosts and their replacements, most hosts lost, an earlier record that arrives late, a host's first second. Every independent test found a further one
+(K1954, K1966, K1968, K2001, K2005 to K2007, K2022, K2060, K2065).
+
+**Decision.** The default is `unavailable`. `not_found` needs a loaded directory with a live and complete record of every member (`HostTable::IsUnconfirmed`). A version of weight 0 takes the place of others on the same evidence (K2110, K2111).
+
+Only a host can know that its record is complete, and a timeout cannot tell it: a paused process renews at any time. So a serving client holds a byte-range lock on the directory of the daemon's socket,
+at an offset that names the incarnation that has confirmed its registrations. The kernel keeps the lock through the daemon's restart and the process's pause, and drops it when the process ends. A daemon that sees a lock
+of another incarnation sets `awaits_renewals` in its record, and checks again every 20 ms. A new cluster has no locks, so it waits for nothing.
+
+| Option | Why not |
+|---|---|
+| Every start awaits renewals for 30 s | A new cluster would give no `not_found` for that long, and a longer pause is still wrong |
+| The daemon stores its record | Joiners have no data directory, and it does not show whether a process still runs |
+| The daemon stores the ids of the processes | They mean nothing across PID namespaces, and a process can close its client while the daemon is down |
+| A lock file | Every user must be able to open it, and nobody can safely remove it |
+| Delete the `RenewalTable` too | Libraries and daemons of 0.7.0 hold and see no locks, which is the state in every upgrade. A joiner that has stopped publishes nothing |
+| A silent joiner stays a member | One killed job would end `not_found` for good |
+
+The rule has replaced the test for a lost majority, the times of gains and replacements, the rules for other versions of lost hosts, the transfer of awaited shards between hosts and into lost records, and the cases for earlier incarnations.
+
+**Costs.** An unserved shard is `unavailable` while any listed host is down, for 10 minutes after a joiner is killed, and while any serving process is paused across its daemon's restart. A large fleet will often be in such a state.
+The error still names the shard and the service, and failover treats both codes alike. A serving client holds one more descriptor.
+
+**Limits.**
+- A lead cannot know of a partition before a host is suspected, nor at all while the directory is inactive (K1954).
+- A joiner has no cluster file, so it knows of a listed host only through a record, and for 10 minutes of silence. After all other hosts restart, nobody knows of a joiner that stays silent for over 3 s.
+- A process with a library of 0.7.0, or without read access to the socket's directory, has only the 30 s of the `RenewalTable`.

@@ -16,7 +16,7 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - A flow within a rack is forwarded to its holder only once it is whole, so a shuffle within racks takes 56% longer at 1 Gbps. Admission does not count that second transfer.
 - An unshaped shuffle of 1 MB flows across racks was 10% slower in one comparison, against a limit of 5%; see [copies-in-two-racks.md](copies-in-two-racks.md).
 - `fleet/zone_outage` missed in one of five runs, at a load average of 200. The cause is unproven.
-- `doctor` checks nothing about zones, and passes the racks on a host without labels although other hosts have loaded some.
+- `doctor` checks nothing about zones.
 - Rule 5 cannot keep the bytes in every undeclared rollback with a second disk fault, nor the copy of a failed, repeated `Send`; see [the limit](erasure-evidence.md#the-limit-of-the-evidence).
 
 ## Witnesses and the checker
@@ -60,10 +60,8 @@ These come from reading the code, and have no test yet.
 - The gRPC bridge gave four gathers the replies of the next version, when an upgrade followed a pause of the daemon. That was before the fix of K1985.
 - If the preferred replica of 12 shards is silent, all of them go to one other replica, as in K1871.
 - With a round trip of 60 ms and 15% loss, 37% of the coflows of 3 s missed, against none with 0.7.0. That was before the fix of K1971.
-- A nested gather by host that fails seems to bind `""` for its service. The alias of a version of over 55 characters is truncated.
 - The package's `postinst` starts a stopped daemon during an upgrade. `doctor` skips joiners while its directory loads.
 - While a `Release` of over 1,024 flow ids is between two slices, a `Read` may report a flow whose release is not yet written. After a failed `Release` on a full disk and a long removal, `Read` may give `data_loss`.
-- Beside daemons of 0.7.0, a restart still made served shards `not_found`. So does a service without shard ids that renews over 1 s late.
 - In a build in which two hosts count as wide, seed 6000055 of `operations` kept a mirror for over 60 s. Seed 6400057 of `many-disks` has a notice that is late by under 1 µs, also in 0.7.0.
 
 ## The independent check
@@ -103,7 +101,6 @@ These come from reading the code, and have no test yet.
 - A newer canary with fewer shards gets no nested gathers until it has the higher weight. Their least canary share is about 0.4%.
   The cause is not known. The run was at a commit just before the joiners were merged, so the seeds may differ now.
 - A later phase is [checked](tree-version.md#later-phases) only if it uses the same client within 15 s.
-- The gRPC bridge links a server's gathers to its call only within one bridge process. With two, a middle tier must pass the version itself.
 
 ## Overload
 
@@ -197,7 +194,6 @@ These come from reading the code, and have no test yet.
 
 - A deploy that restarts 2,000 joiners in a minute takes 46 datagrams a second a host, but 4,000 on a single seed, which serves every load. The handshakes of their leads are extra.
 - Every host gets every record, four times. Records of several KiB that change often would exceed those rates.
-- A joiner that changes its id holds its gathers by shard id for [1.26 s more](bugs/bug-1620-rejoined-host-loads-from-one-contact.md) for each silent contact that it tries to load from.
 - An active directory never becomes inactive again, unless all hosts restart at once.
 - A host keeps about 400 bytes for each joiner id that it has met, since its replay protection needs them.
 

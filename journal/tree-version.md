@@ -143,6 +143,14 @@ Holding replies for a share of the timeout gave nothing to a caller that stops a
 | Another version would do, or `""` | The replies are released | Few siblings are unable to follow |
 | A host's own version | It waits for three quarters of the timeout | With the flag, one slow host would bring K1763 back |
 
+## Slow siblings
+
+Both rows were wrong for some trees in every query: a slow sibling that needs a version failed (K1963, U35), and a caller that stops early got nothing although every host had the version (K1964).
+While a sibling has not replied, the lead has the same inputs whether or not it can follow. A released reply cannot be taken back, so no fixed wait suits both.
+
+The earlier gathers of the service are the only evidence, and `SiblingHistory` keeps it for 15 s. After a conflict that the short wait would have missed, the lead waits for half of the timeout.
+After a complete gather in which all hosts had the version, and without a conflict, it waits only briefly for that choice too. The table holds for a lead without evidence.
+
 ## Members of 0.6.0
 
 Nothing in a reply of 0.6.0 tells a leaf from an aggregator, and its requests do not name their root. So each counts as an unversioned use of all services (K1641), which keeps a leaf of 0.6.0 out of a versioned tree.
@@ -151,8 +159,10 @@ A registration does not show its library's release, but a nested gather does. So
 ## What remains
 
 - A sibling that overrules a partial choice after half of the timeout makes one query in 15 s miss.
-- A sibling that needs a version fails if it is later than the wait for a reply that has chosen `""`, or a version that a dead host had (U35).
-- A caller that stops early gets no replies that are still held: briefly, or in the last row above for most of the timeout.
+- A sibling that needs a version fails if it is later than the wait for a reply that has chosen `""`, or a version that a dead host had (U35). That costs each lead one query in 15 s, or every query if the sibling takes over half of the timeout, which leaves no time for a second run.
+- A caller that stops early gets no replies that are still held: briefly, or for most of the timeout while the lead expects a conflict.
+- A nested gather by host binds `""` at its start, as any gather binds the version that it asks for, even if it then fails. That can fail a later gather of the call, but cannot mix.
+- The alias of a version of over 55 characters is truncated, so another client gets `kNotFound` for it.
 - A relay of 0.7.0 drops the flag that forbids partial choices, which matters in a tree of three tiers under a root of 0.7.0.
 - A later phase is not checked if it uses another client, starts over 15 s later, or concerns a service that a tree of more than 16 has not listed.
 - A library of 0.6.0 that nests across nodes can still mix, if the other node runs 0.6.0 or neither its directory nor the answering host knows of the first version yet.

@@ -14,4 +14,6 @@ because `better_version` covers only the service of the draw.
 **Fix.** `""` binds the other services only once some version of the first has as many shards. If a further service then lacks `""`, the handler runs again with that service's version, and a sibling that
 needs a version overrules the reply. The costs: such a canary gets all of these queries whatever its weight, and the handler runs twice for those that drew `""`.
 
-**Tests.** `VersionDeploymentTest.TheFirstVersionOfAService*` and `AServiceStaysUnversioned*`. Script: `operations/first_canary_fails_versioned_sibling_service`, also with `--weight 0`.
+A sibling that was slower than the lead's wait still failed in every query. Now only [the first](../tree-version.md#slow-siblings) does.
+
+**Tests.** `VersionDeploymentTest.KnownBugASlowSibling*`, `VersionDeploymentTest.TheFirstVersionOfAService*` and `AServiceStaysUnversioned*`. Script: `operations/first_canary_fails_versioned_sibling_service`, also with `--weight 0`.

@@ -15,6 +15,6 @@ about one in several restarts. 0.7.0 has it too.
 `DirectoryLoader` counts the directory as loaded once every listed peer is verified, and only a founder among joiners waits for other hosts to contact it. 0.7.0 has it too.
 
 **Fix.** For 30 s after the first record of a new incarnation, a lead gives `kUnavailable` for the shards of the previous one that are not renewed; see [the design](../directory-absent-and-unknown.md#renewals).
-For the second case, listed hosts wait for their joiners.
+For the second case, listed hosts wait for their joiners. A process that was over 30 s late, or over 1 s without shard ids, remained absent until the fix of [K2022](bug-2022-late-renewal-after-restart-of-all-hosts.md).
 
-**Tests.** `RenewalTest`. Scripts: `operations/restart_makes_served_shards_absent`, and `operations/restarted_listed_hosts_miss_joiners_shards`, also with `--listed-count 1`.
+**Tests.** `RenewalTest`, `AbsenceTest.LateProcessWithoutShardIdsAffectsOnlyTheCallsOfItsHost`, and those of K2022. Scripts: `operations/restart_makes_served_shards_absent`, and `operations/restarted_listed_hosts_miss_joiners_shards`, also with `--listed-count 1`.

@@ -11,7 +11,9 @@ Severity: other
 **Cause.** `HostTable::FindLostReplica` finds any lost record that lists the shard, even if a live host has served it since. By the code, the record stays until 128 later ones displace it, and hosts that start load it too.
 A retired version that such a joiner served is affected likewise.
 
-**Fix.** A lost record loses the shards, in the same version, of a live host that has gained shards since the suspicion, at that host's next change. After 10 min, any live replica counts.
-A replica that ran beside the lost one does not count earlier, since the lost one may only be cut off: the lead has the same inputs in both cases, and `kNotFound` would then be wrong.
+**Fix.** A lost record loses the shards that a live host has in the same version, at that host's next change. So the shard is absent once the joiner has been silent for 10 minutes.
 
-**Tests.** `AbsenceTest.ShardOfALostHostIsAbsentOnceItsReplacementGivesItUp`. Script: `operations/replaced_joiner_makes_retired_shard_unavailable`.
+The first fix gave `kNotFound` earlier if the replacement had gained the shard. That was undone with the fix of [K1954](bug-1954-cut-off-hosts-new-shard-is-absent.md): a lead has the same inputs whether the joiner
+is dead, or is cut off and still serves the shard, so `kUnavailable` is the only answer that is true in both cases. The script, which expected `kNotFound` after 5 s, went with it.
+
+**Tests.** `AbsenceTest.SilentJoinerStopsBeingAMemberAndKeepsOnlyItsUnreplacedShards`.

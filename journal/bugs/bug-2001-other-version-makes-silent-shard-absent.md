@@ -11,7 +11,6 @@ Severity: wrong answer
 
 **Cause.** The fix of K1968. `HostTable::EraseReplacedShards` erases the ids from the lost host's registrations of every version, although a replica of `v2` cannot answer for `v1`.
 
-**Fix.** Only a replica of the same version, or of `kAnyVersion`, replaces a lost one. A gather that names no version also counts the lost replicas of other versions,
-unless no live host has that version and the host has been lost for 10 min. Cost: a retired version stays `kUnavailable` for as long as a lost host that had it is remembered.
+**Fix.** Only a replica of the same version, or of `kAnyVersion`, replaces a lost one. Since the fix of K1954, every unknown shard is `kUnavailable` while that host is a member.
 
 **Tests.** `AbsenceTest.ReplicaOfAnotherVersionDoesNotReplaceALostHost`. Script: `operations/other_version_makes_silent_shard_absent`.

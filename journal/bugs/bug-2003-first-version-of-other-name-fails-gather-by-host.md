@@ -1,6 +1,6 @@
 # K2003: One host's first version fails a nested gather by host in the trees of another version
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the second fixes for versions.
@@ -11,7 +11,7 @@ fail with `kNotFound`. `docs/shards.md` says: "While some hosts of a service wit
 **Cause.** `ReadCallAddress` asks for the tree's version as soon as the host has any version, even if `has_unversioned_match` holds and no registration has the tree's. The call then fails, so there is no partial
 reply that the other host could overrule.
 
-**Options, of which none is built.** The host cannot simply answer without a version: if all hosts have only `""` and `v2`, a tree of `v1` must fail, as `VersionTableTest` requires. If the lead held that reply until a host
-without versions confirms it, a shard with such a replica would lose its immediate failover. If the lead repeated refused calls, a host without any process would double every gather. So the refusal needs a new field.
+**Fix.** The refusal says that the host could answer without a version. The lead treats it like a reply of the tree's version from such a host, which a host without versions overrules.
+If all hosts have `""` and `v2`, a tree of `v1` still fails, as `VersionTableTest` requires. So does an aggregator that calls only such hosts and turns their refusal into an error, since an error reports no bindings.
 
-**Tests.** Script: `operations/first_version_of_other_name_fails_gather_by_host`.
+**Tests.** `VersionDeploymentTest.AGatherByHostUsesNoVersionWhileOneHostHasOnlyAnother`. Script: `operations/first_version_of_other_name_fails_gather_by_host`.

@@ -9,6 +9,6 @@ Severity: wrong answer
 
 **Cause.** The choice of a version ignores the awaited registrations.
 
-**Fix.** If no live version has a weight, the draw takes an awaited one that has, so the shards are `unavailable`. Cost: if its processes have ended with their daemon, a version of weight 0 takes over only after 30 s.
+**Fix.** If no live version has a weight, and an awaited one has, the shards are `unavailable`. Cost: if its processes have ended with their daemon, a version of weight 0 takes over only after 30 s.
 
 **Tests.** `AbsenceTest.VersionOfWeightZeroDoesNotReplaceAnAwaitedOne`. Script: `operations/restart_gives_queries_to_version_of_weight_zero`.

@@ -1,6 +1,6 @@
 # K2110: During a planned restart, a tree that names a version gets unversioned replies
 
-Status: open
+Status: fixed
 Severity: wrong answer (regression)
 
 **Found by** the independent, model-run test of the clients, versions and connectors.
@@ -13,4 +13,6 @@ that names `v1` through a new client completes as `v1` with the unversioned repl
 **Cause.** `HasVersions` in `version_chooser.cc` ignores the awaited registrations, and the versions of suspected hosts beside running unversioned ones, whatever their weight. A listed host is suspected as soon as it stops.
 `FindRequiredVersion` then takes the service for one without versions, and never reaches the fix of K2064.
 
-**Tests.** Script: `operations/restart_gives_tree_to_unversioned_replica`.
+**Fix.** Unversioned registrations of weight 0 make a service unversioned only if no silent or restarted host may serve a version with a weight; see [K2111](bug-2111-restarted-lead-chooses-version-of-weight-zero.md).
+
+**Tests.** `VersionTest.UnversionedRegistrationsOfWeightZeroDoNotReplaceASilentVersion`. Script: `operations/restart_gives_tree_to_unversioned_replica`.

@@ -1,6 +1,6 @@
 # K2111: A lead that restarts beside the weighted version's host chooses a version of weight 0
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients, versions and connectors.
@@ -13,4 +13,7 @@ If all daemons restart together, or the only one does, `v2` answers a few gather
 **Cause.** A loading host files a suspected host's record as lost at once (`AddLostRecord`), and the fix of K2064 in `VersionDraw::Draw` considers only awaited registrations.
 After a common restart, `HeldGathers::IsResolvable` releases a gather as soon as any version covers it, even one of weight 0.
 
-**Tests.** Script: `operations/restarted_lead_chooses_version_of_weight_zero`, also with `--all-hosts`.
+**Fix.** Choosing a version of weight 0 says that no other exists, so it needs [the evidence for `not_found`](../directory-absent-and-unknown.md#one-rule). A silent host whose last record lacks the service does not count.
+Cost: while the only host with a weight is down, the shards are `unavailable` until the operator raises another version's weight. They used to fall to weight 0 after about 10 s.
+
+**Tests.** `AbsenceTest.LeadThatRestartsDoesNotChooseAVersionOfWeightZero`. Script: `operations/restarted_lead_chooses_version_of_weight_zero`, also with `--all-hosts`.

@@ -1,6 +1,6 @@
 # U11: The gathers of a middle tier behind the bridge mix versions
 
-Status: fixed
+Status: open, for a gather that has no version to follow
 Severity: wrong answer
 
 **Found by** reading the manual, which stated it as a limit.
@@ -14,6 +14,9 @@ It then also has at most 90% of the parent's remaining time, and is cancelled wi
 `coflow-grpc-method` and id would change what the next tier receives. Taking a forwarded `coflow-version` as the `version` was rejected, because a gather of a
 service without versions would then fail.
 
-The fix does not cover a server that omits the metadata, or that gathers through another bridge process, which does not have the request.
+A gather that finds no call, as in a second bridge, takes a forwarded `coflow-version` as the version of a tree of its own. So a service without versions still answers it.
 
-**Tests.** `test_gathers_of_a_middle_tier_use_the_version_of_its_call`, whose case of two bridges is expected to fail, and `connectors/grpc_middle_tier_mixes_versions`.
+**What remains.** A server that forwards neither key sends what any other client of the bridge sends, so nothing links its gather to a call. Behind a second bridge, a call of `kAnyVersion` has no version to forward until
+its tree has chosen one, and that bridge cannot report its choice to the call. Forbidding the choice would fail every such middle tier above versioned shards, even with one version.
+
+**Tests.** `test_gathers_of_a_middle_tier_use_the_version_of_its_call`, whose case without both keys is expected to fail, and `connectors/grpc_middle_tier_mixes_versions`.

@@ -10,5 +10,6 @@ Severity: other
 **Cause** A sibling that does not call the dead host drew its version, and the first reply decided. Suspected hosts counted too.
 
 **Fix** The reply of the sibling that has no choice overrides the others; see [the design](../tree-version.md#coverage). Suspected hosts do not count, and the `shards` campaign no longer waits 10 s for their records to expire (U51).
+If that sibling is slower than the lead's wait, [one query](../tree-version.md#slow-siblings) still fails.
 
-**Tests** `VersionTest.TreesAvoidAVersionThatHasAShardOnlyOnADeadHost`, `VersionTest.TheVersionsOfASuspectedHostDoNotCount`, and `tests/reproductions/operations/dead_hosts_version_fails_trees.py`.
+**Tests** `VersionDeploymentTest.ASlowSiblingAvoidsTheVersionOfADeadHostAfterOneQuery`, `VersionTest.TreesAvoidAVersionThatHasAShardOnlyOnADeadHost`, `VersionTest.TheVersionsOfASuspectedHostDoNotCount`, and `tests/reproductions/operations/dead_hosts_version_fails_trees.py`.

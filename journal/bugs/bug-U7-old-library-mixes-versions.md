@@ -1,6 +1,6 @@
 # U7: A library of 0.6.0 that nests gathers across nodes mixes versions
 
-Status: fixed
+Status: open, while no upgraded host knows both facts
 Severity: wrong answer
 
 **Found by** reading [the design](../tree-version.md); the manual stated it as a limit.
@@ -11,4 +11,8 @@ Severity: wrong answer
 
 **Fix** The node that runs the gather refuses it with `kConflict` if the service has versions. [Two narrow cases](../tree-version.md#what-remains) remain, in which no upgraded host knows both facts.
 
-**Tests** `VersionTest.AnOldLibraryCannotNestAcrossNodesOnceTheServiceHasVersions`, and `tests/reproductions/operations/old_library_mixes_versions.py`.
+**Why the rest has no fix** The gather's node knows that the library is old, but not that the service has a version. The root knows the version, but not that the gather took place.
+The parent's node gets the same registration and the same answer as from a leaf with a library of 0.7.0, which must work in a versioned tree. The gather names only a call id, and so no host to tell.
+Refusing every such gather would break programs of 0.6.0 that use no versions at all.
+
+**Tests** `VersionTest.KnownBugAnOldLibraryNestsAcrossNodesBesideAnUnknownVersion`, which is expected to fail, `VersionTest.AnOldLibraryCannotNestAcrossNodesOnceTheServiceHasVersions`, and `tests/reproductions/operations/old_library_mixes_versions.py`.

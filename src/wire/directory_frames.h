@@ -58,7 +58,8 @@ struct RecordFrame {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(host, version, request_id, size, part_index, part);
-    if (version.state == RecordState::kSuspected && size > 0) codec(membership_seconds);
+    if (version.state == RecordState::kSuspected && size > 0)
+      SerializeTrailingFields(codec, membership_seconds);
     const size_t offset = part_index * kRecordPartBytes;
     const bool is_awaited = version.state == RecordState::kAwaited;
     codec.Require(host != kUnknownHost && size <= kMaxRecordBytes &&

@@ -505,8 +505,10 @@ INSTANTIATE_TEST_SUITE_P(, RenewalTest,
 TEST_P(RenewalTest, ShardIsUnavailableUntilTheRenewalTimeout) {
   Restart(GetServer());
   ExpectErrors(kLateShard, ErrorCode::kUnavailable, 30, 1ms);
+  // A listed host without registrations stays suspected for its first second.
+  ExpectErrors(kLateShard, ErrorCode::kUnavailable, 2, 500ms);
   ExpectErrors(kUnservedShard, ErrorCode::kNotFound);
-  ExpectErrors(kLateShard, ErrorCode::kUnavailable, 54, 500ms);
+  ExpectErrors(kLateShard, ErrorCode::kUnavailable, 52, 500ms);
   if (has_timely_process_) ExpectCompleteGather(GetMachine(0), {server_index_});
   network->RunFor(5s);
   ExpectErrors(kLateShard, ErrorCode::kNotFound);

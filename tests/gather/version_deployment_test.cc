@@ -247,8 +247,11 @@ TEST_F(VersionDeploymentTest, KnownBugASlowSiblingThatNeedsAVersionFailsTheFirst
   };
   const auto error_count = std::ranges::count(RunTree().versions, kError);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
+  // This timeout leaves time for a second run.
+  GatherRequest request = MakeServiceRequest("aggregate", {0, 1});
+  request.timeout = 200ms;
   for (int round = 0; round < 5; ++round, cluster->RunFor(5s))
-    EXPECT_EQ(RunTree().versions, Versions(2, "v1"));
+    EXPECT_EQ(RunQuery(request).versions, Versions(2, "v1"));
 }
 
 // U35. Only the second aggregator calls the dead host, and it replies after the usual wait.

@@ -376,6 +376,19 @@ TEST_F(VersionTest, RefusalOfOneReplicaDoesNotMakeAShardAbsent) {
   }
 }
 
+// K2161. Without its previous record, the host refuses calls as one of 0.7.0 does.
+TEST_F(VersionTest, RefusalOfAnIncarnationWithoutARecordIsNoEvidence) {
+  StartLeaf(kLeafHost, {.shard_ids = {0}});
+  BlockRecords({0, kLeafHost});
+  SimulatedHost& host = cluster->GetHost(kLeafHost);
+  host.Kill();
+  host.StopClient();
+  ASSERT_TRUE(host.Start());
+  cluster->RunFor(1200ms);
+  const Observation& seen = RunGather(MakeServiceRequest(kTestService, {0}));
+  EXPECT_EQ(seen.results.at(0).result.error().code, ErrorCode::kUnavailable);
+}
+
 // K2110.
 TEST_F(VersionTest, UnversionedRegistrationsOfWeightZeroDoNotReplaceASilentVersion) {
   StartLeaf(kLeafHost, {.shard_ids = {0, 1}, .weight = 0});

@@ -5,6 +5,7 @@ One process serves one shard, and its daemon is killed and started again while g
 --trigger listed_host (K2005): the daemon is a listed host, and another host leads the gathers.
 --trigger joiner (K2006): the daemon is a joiner.
 --trigger local_lead (K2007): the daemon is a listed host, stops cleanly, and leads the gathers.
+--trigger previous_release (K2161): as listed_host, but that daemon runs 0.7.0.
 With --control, the daemon is paused instead.
 """
 
@@ -12,6 +13,7 @@ import signal
 import sys
 import threading
 import time
+from pathlib import Path
 
 from shard_support import start_daemons, start_joiner, start_server
 from support import require_condition, run_scenario
@@ -21,8 +23,9 @@ SERVING_HOST = 2
 
 
 def add_options(parser) -> None:
-    triggers = ["listed_host", "joiner", "local_lead"]
+    triggers = ["listed_host", "joiner", "local_lead", "previous_release"]
     parser.add_argument("--trigger", choices=triggers, default=triggers[0])
+    parser.add_argument("--released-build-directory", default="build-release-0.7.0/build")
 
 
 def interrupt_daemon(cluster, options) -> None:
@@ -46,6 +49,12 @@ def run(cluster, options) -> str | None:
     if options.trigger == "joiner":
         start_joiner(cluster, SERVING_HOST)
     start_server(cluster, "server", SERVING_HOST, "search", "--shard-ids", 0, "--version", "v1")
+    if options.trigger == "previous_release":
+        cluster.stop_host(SERVING_HOST)
+        cluster.erase_data_directory(SERVING_HOST)
+        cluster.build_directory = Path(options.released_build_directory).resolve()
+        cluster.start_host(SERVING_HOST)
+        time.sleep(3)
     # A client of its own, since stop_host closes the cluster's.
     lead = SERVING_HOST if options.trigger == "local_lead" else 0
     client = coflow.Client(str(cluster.get_path(lead, "socket")))
