@@ -54,7 +54,7 @@ so a host that may have restarted answers `unavailable` for every service that i
 **Problem.** `not_found` was the default, and each fix added a case in which it was not: lost hosts and their replacements, most hosts lost, an earlier record that arrives late, a host's first second. Every independent test found a further one
 (K1954, K1966, K1968, K2001, K2005 to K2007, K2022, K2060, K2065).
 
-**Decision.** The default is `unavailable`. `not_found` needs a loaded directory with a live and complete record of every member (`HostTable::IsUnconfirmed`). A version of weight 0 takes the place of others on the same evidence (K2110, K2111).
+**Decision.** The default is `unavailable`. `not_found` needs a loaded directory with a live and complete record of every member (`HostTable::IsUnconfirmed`), and no sign of a missed change: a pause, lost datagrams, or a refusal by a listed replica. A version of weight 0 takes the place of others on the same evidence (K2110, K2111).
 
 Only a host can know that its record is complete, and a timeout cannot tell it: a paused process renews at any time. So a serving client holds a byte-range lock on the directory of the daemon's socket,
 at an offset that names the incarnation that has confirmed its registrations. The kernel keeps the lock through the daemon's restart and the process's pause, and drops it when the process ends. A daemon that sees a lock

@@ -12,6 +12,6 @@ although the lead's directory lists the new host: in 6 of 10 restarts, and alway
 
 **Cause.** The second pass of `ReplicaSwitcher::TryFailOver` asks the old host again, which has left the directory's list. `Gather::HandleProgress` reports that last refusal, and corrects it only if the shard has no replica at all.
 
-**Fix.** A refusal becomes `kUnavailable` while the directory lists any other replica.
+**Fix.** A refusal becomes `kUnavailable` while the directory lists any replica.
 
 **Tests.** `VersionTest.RefusalOfOneReplicaDoesNotMakeAShardAbsent`. Script: `operations/restart_after_move_makes_shard_absent`, also with `--handler-error`.

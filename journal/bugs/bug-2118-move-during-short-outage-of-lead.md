@@ -1,6 +1,6 @@
 # K2118: A shard that moves during a short outage of a lead is absent after the heal
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients, versions and connectors, in a load with moves and pauses.
@@ -13,4 +13,7 @@ after every such outage, with 3, 5 and 16 hosts. 0.7.0 has it too. In the load, 
 **Cause.** The lead misses both pushes, and only the next digest repairs them. The old host refuses the call with `kNotFound`, although its own directory lists the new host (`Directory::ExplainRefusal`).
 The lead reports that refusal, although it contradicts the lead's copy of that host's record.
 
-**Tests.** Script: `operations/move_during_short_outage_of_lead_makes_shard_absent`.
+**Fix.** A refusal of a call by id is `kUnavailable` while the directory lists any replica. A lead that misses only the first push has no refusal to go by, so a change that follows lost datagrams
+makes its directory uncertain until a digest agrees with it. Cost: a shard whose last process has just ended is `kUnavailable` until that host's record arrives.
+
+**Tests.** `AbsenceTest.ShardThatMovesDuringAShortOutageOfTheLeadIsNotAbsent`. Script: `operations/move_during_short_outage_of_lead_makes_shard_absent`.

@@ -9,6 +9,6 @@ Severity: wrong answer
 
 **Cause.** The lead passed a replica's refusal on unchanged, and only an upgraded replica knows to answer `kUnavailable`.
 
-**Fix.** A refusal of a call by id needs the same evidence as a failed look-up, and the lead's record must be of the incarnation that has refused.
+**Fix.** A refusal of a call by id is `kUnavailable` while the directory lists any replica.
 
 **Tests.** `VersionTest.RefusalOfAnIncarnationWithoutARecordIsNoEvidence`. Script: `operations/shard_is_absent_before_first_renewal` with `--trigger previous_release`.

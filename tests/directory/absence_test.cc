@@ -154,6 +154,7 @@ TEST_F(AbsenceTest, ShardOfALostHostIsUnavailableUntilThatHostGivesItUp) {
   Serve(2, {3});
   network->is_blocked = nullptr;
   ASSERT_TRUE(WaitUntilConverged(2s));
+  network->RunFor(2s);  // A digest shows that the lead has missed no push.
   ExpectShardError(GetMachine(0), 2, ErrorCode::kNotFound);
 }
 
@@ -220,6 +221,26 @@ TEST_F(AbsenceTest, ListedHostThatHasNeverRespondedMayServeAnyShard) {
   ASSERT_TRUE(WaitUntilConverged(10s));
   ExpectCompleteGather(GetMachine(0), {2});
   ExpectShardError(GetMachine(0), kUnservedShard, ErrorCode::kNotFound);
+}
+
+// K2118. The lead misses both steps of the move, or only the first.
+TEST_F(AbsenceTest, ShardThatMovesDuringAShortOutageOfTheLeadIsNotAbsent) {
+  for (const bool misses_both_steps : {true, false}) {
+    Start({.listed_count = 5});
+    Serve(1, {1, 20});
+    network->RunFor(5s);
+    network->is_blocked = [](size_t /*from*/, size_t to) { return to == 0; };
+    Serve(2, {20});
+    network->RunFor(20ms);
+    if (!misses_both_steps) network->is_blocked = nullptr;
+    Serve(1, {1});
+    network->RunFor(20ms);
+    network->is_blocked = nullptr;
+    ExpectShardError(GetMachine(0), 20, ErrorCode::kUnavailable);
+    network->RunFor(3s);
+    ExpectCompleteGather(GetMachine(0), {20});
+    ExpectShardError(GetMachine(0), kUnservedShard, ErrorCode::kNotFound);
+  }
 }
 
 // K2160.

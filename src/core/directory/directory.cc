@@ -13,12 +13,6 @@ constexpr size_t kDirectoryPageBytes = 32 << 10;
 constexpr BucketSet kAllBuckets = ~BucketSet{0};
 constexpr Duration kMaxHeartbeatInterval = 3 * kDigestInterval;
 
-Error MakeRestartError(const Error& not_found) {
-  return {ErrorCode::kUnavailable,
-          not_found.message +
-              "; that host has restarted, and a process may still renew its registration"};
-}
-
 }  // namespace
 
 Directory::Directory(NodeServices& services, Transmitter& transmitter, Peers& peers,
@@ -104,7 +98,7 @@ std::string Directory::DescribeUncertainty(const ShardQuery& query) {
                ? fmt::format("a process on host {} has yet to renew its registration", *host)
                : fmt::format("host {} does not respond", *host);
   }
-  if (services_.now < divided_end_time_ || HasBeenPaused())
+  if (services_.now < std::max(divided_end_time_, missed_push_end_time_) || HasBeenPaused())
     return "it has been cut off from other hosts";
   return {};
 }
@@ -121,16 +115,6 @@ Error Directory::ExplainAbsence(Error not_found, const ShardQuery& query) {
                       query.owner_uid, cause)};
 }
 
-// A host of 0.7.0 refuses calls with kNotFound until its processes have renewed them.
-Error Directory::ExplainOutdatedRecord(Error not_found, HostId host, const ShardQuery& query) {
-  const StoredRecord* stored = store_.Find(host);
-  if (host == services_.options.host || stored == nullptr ||
-      stored->version.boot_id == peers_.GetBootId(host)) {
-    return ExplainAbsence(std::move(not_found), query);
-  }
-  return MakeRestartError(not_found);
-}
-
 // The first second and the RenewalTable cover the processes that hold no RegistrationLocks.
 Error Directory::ExplainRefusal(Error not_found, const ShardQuery& query) {
   const bool has_just_restarted =
@@ -139,7 +123,9 @@ Error Directory::ExplainRefusal(Error not_found, const ShardQuery& query) {
       !table_.IsRenewalAwaited(services_.options.host, query)) {
     return not_found;
   }
-  return MakeRestartError(not_found);
+  return {ErrorCode::kUnavailable,
+          not_found.message +
+              "; that host has restarted, and a process may still renew its registration"};
 }
 
 void Directory::SetPendingRenewals(PendingRenewals renewals) {
@@ -230,6 +216,9 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
     return;
   }
   if (is_own || table_.IsNewer(frame.host, frame.version)) {
+    // This change may withdraw a shard that a lost one has added elsewhere.
+    if (is_pushed && peers_.GetMissingCount() > missing_counts_.front())
+      missed_push_end_time_ = services_.now + kDivisionEvidenceLifetime;
     std::optional<std::vector<std::byte>> bytes = transport_.AssembleRecord(frame);
     if (!bytes) return;
     if (is_own) HandleOwnRecord(frame.version, *bytes);
@@ -317,6 +306,7 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const DirectoryDigestF
   BucketSet buckets = 0;
   for (size_t index = 0; index < kBucketCount; ++index)
     buckets |= BucketSet{frame.digests[index] != store_.GetDigests()[index]} << index;
+  if (buckets == 0) missed_push_end_time_ = Time::min();
   const bool is_lost = !store_.IsLive(origin.peer);
   if (is_lost && !frame.is_response) SendDigest(origin.peer, /*is_response=*/true);
   if (!is_lost && !frame.is_response) buckets = SelectMissedBuckets(origin.peer, buckets);
@@ -341,6 +331,7 @@ void Directory::SendHeartbeat() {
   heartbeat_timer_.SetLazily(services_.now + kDigestInterval);
   if (HasBeenPaused()) divided_end_time_ = services_.now + kDivisionEvidenceLifetime;
   last_heartbeat_time_ = services_.now;
+  missing_counts_ = {missing_counts_.back(), peers_.GetMissingCount()};
   if (!IsGossiping()) return;
   if (rings_.GetHostCount() > 0)
     SendDigest(rings_.GetSuccessor(++heartbeat_count_ % kRingCount), /*is_response=*/false);

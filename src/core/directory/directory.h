@@ -67,8 +67,6 @@ class Directory {
   // For a look-up without a result: returns `not_found` if this host has a live and complete record
   // of every member, and kUnavailable otherwise.
   Error ExplainAbsence(Error not_found, const ShardQuery& query);
-  // The same after `host` has refused a call for a shard that its record lists.
-  Error ExplainOutdatedRecord(Error not_found, HostId host, const ShardQuery& query);
   // The same for a call that no registration of this host takes.
   Error ExplainRefusal(Error not_found, const ShardQuery& query);
 
@@ -165,6 +163,9 @@ class Directory {
   HostId load_source_ = kUnknownHost;    // The last host that has shown an active directory.
   size_t heartbeat_count_ = 0;
   Time last_heartbeat_time_;
+  // Peers::GetMissingCount at the last two heartbeats; the earlier first.
+  std::array<int64_t, 2> missing_counts_{};
+  Time missed_push_end_time_ = Time::min();  // Until then, a digest may still show a missed push.
   // The buckets that differed from the last digests, with their sources; the newest first.
   std::deque<std::pair<HostId, BucketSet>> comparisons_;
   Timer heartbeat_timer_{services_.timers, [this] { SendHeartbeat(); }};

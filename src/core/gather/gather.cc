@@ -519,7 +519,7 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   if (frame.run == FailedRun::kNone) {
     ShardResolver& resolver = resources_.model.resolver;
     *shard->last_error =
-        resolver.ExplainFailure(request_, shard->index, peer, std::move(*shard->last_error));
+        resolver.ExplainFailure(request_, shard->index, std::move(*shard->last_error));
     shard->is_unserved = request_.IsById() && peer == services_.options.host &&
                          resolver.FindReplicas(request_, shard->index).empty();
     if (request_.version && RunsEarlierRelease(peer))

@@ -107,20 +107,16 @@ ReplicaList ShardResolver::SampleReplicas(std::span<const HostId> hosts,
   return replicas;
 }
 
-Error ShardResolver::ExplainFailure(const GatherRequest& request, size_t shard_index, HostId host,
-                                    Error error) {
+Error ShardResolver::ExplainFailure(const GatherRequest& request, size_t shard_index, Error error) {
   if (!request.IsById()) return error;
+  // A refusal by a listed replica shows only that the directory is outdated.
+  if (!FindReplicas(request, shard_index).empty()) {
+    if (error.code != ErrorCode::kNotFound) return error;
+    return {ErrorCode::kUnavailable, error.message + ", but the directory still lists a replica"};
+  }
   const std::string version = request.served_version.value_or("");
   const uint32_t owner_uid = request.service_owner_uid.value_or(0);
   const uint64_t shard_id = request.shard_ids[shard_index];
-  if (const ReplicaList replicas = FindReplicas(request, shard_index); !replicas.empty()) {
-    if (error.code != ErrorCode::kNotFound) return error;
-    // The refusal of one host says nothing about the others.
-    if (replicas != ReplicaList{host})
-      return {ErrorCode::kUnavailable, error.message + ", and no other replica has replied"};
-    return directory_.ExplainOutdatedRecord(std::move(error), host,
-                                            {owner_uid, request.service, version, shard_id});
-  }
   Error not_found{
       ErrorCode::kNotFound,
       fmt::format("no host serves shard {} of service {:?}{} for uid {}", shard_id, request.service,

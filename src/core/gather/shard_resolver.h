@@ -19,9 +19,9 @@ class ShardResolver {
   // A shard that no host serves gets this host as its replica, which refuses the call. So it takes
   // the path of any other failed shard, which includes ShardTable::AddNewReplicas.
   Result<GatherVersion> Resolve(GatherRequest& request, std::shared_ptr<SharedTree> tree);
-  // The error for a shard whose last replica, `host`, has failed it with `error` and run no
+  // The error for a shard whose last replica has failed it with `error` and run no
   // handler.
-  Error ExplainFailure(const GatherRequest& request, size_t shard_index, HostId host, Error error);
+  Error ExplainFailure(const GatherRequest& request, size_t shard_index, Error error);
   // The hosts that serve the shard now, with the gather's version or with kAnyVersion.
   ReplicaList FindReplicas(const GatherRequest& request, size_t shard_index);
 
