@@ -342,5 +342,26 @@ TEST_F(DirectoryVoteTest, RecoveredHostThatLosesItsDiskAgainUndoesNoRelease) {
   }
 }
 
+// U38. Host 0 catches up on a new directory, but loses its voters before a set names that.
+TEST_F(DirectoryVoteTest, RecoverOnAnUnnamedDirectoryClaimsNoLaterFacts) {
+  StartCluster(6);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(5s);
+  DropFrames<WitnessOpenFrame>(
+      INT_MAX, [](const WitnessOpenFrame& frame) { return frame.witnesses.next.has_value(); });
+  Restart(0, /*wipe_disk=*/true);
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().catching_up == 0; }));
+  for (const HostId host : {1, 2, 3}) LoseHost(host);
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->GetFabric().Partition({0});
+  cluster->RunFor(20s);
+  const Result<RecoverySummary> refused = RecoverHistory(0);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("names another data directory"));
+  cluster->GetFabric().HealPartitions();
+  Restart(0);
+  EXPECT_TRUE(RecoverHistory(0));
+}
+
 }  // namespace
 }  // namespace coflow

@@ -211,6 +211,14 @@ Result<> HistoryCommands::CheckRecovery(const WitnessSearch& search) const {
         "run `coflow recover` again",
         host);
   }
+  // A daemon that has replaced this one names its own directory in the set, but so did the one
+  // that this daemon has replaced.
+  if (delegate_.HasMerged() && IsBackup(*search.FindCurrentSet(), host, table_.GetDirectoryId())) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the witness set of host {} names another data directory, so this daemon may "
+                     "lack facts; restart it, and then run `coflow recover` again",
+                     host);
+  }
   if (search.ChooseFirstVoters().witnesses.empty()) {
     if (!services_.options.allow_single_copy)
       return MakeError(ErrorCode::kUnavailable, "{}", DescribeSingleCopy(host));
@@ -279,9 +287,7 @@ Result<WitnessSet> HistoryCommands::PlanFirstSet(const WitnessSearch& search) co
 
 bool HistoryCommands::IsTableCurrent(const WitnessSearch& search) const {
   const WitnessSet* set = search.FindCurrentSet();
-  // A daemon that has replaced this one has named its own directory in the set.
   return set != nullptr && set->GetHistory() == group_.GetWitnessSet().GetHistory() &&
-         !IsBackup(*set, services_.options.host, table_.GetDirectoryId()) &&
          std::ranges::none_of(search.GetResponses(),
                               [&](const auto& entry) { return group_.IsReplacedBy(entry.second); });
 }
