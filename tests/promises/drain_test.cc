@@ -98,6 +98,23 @@ TEST_P(CopyHolderTest, DrainDoesNotEndWhileNoOtherHostTakesTheCopy) {
   EXPECT_THAT(ListHolders(), ElementsAre(6));
 }
 
+// K2101. Hosts 2 and 3 have room for half of the copy of host 1, until a job releases a flow.
+TEST_P(CopyHolderTest, HandoverStaysWithinTheStorageQuota) {
+  const uint64_t quota = GetParam() * 3 / 2;
+  SimulatedClusterOptions options{.host_count = 4};
+  options.node.storage_quota_bytes = quota;
+  Start(std::move(options));
+  std::vector<Coflow> coflows;
+  for (const ExpectedFlow flow : {ExpectedFlow{0, 0, 1}, {0, 2, 3}, {0, 3, 2}}) {
+    coflows.push_back(Launch(kLead, {.timeout = 20s, .flows = {flow}}, GetParam()));
+    ExpectOnTime(coflows.back());
+  }
+  EXPECT_FALSE(DrainHost(1, 20s));
+  for (const HostId host : {2, 3}) EXPECT_LE(GetHost(host).GetMetrics().held_copy_bytes, quota);
+  ASSERT_EQ(GetError(GetHost(2).Submit(ReleaseRequest{coflows[1].spec})), std::nullopt);
+  EXPECT_TRUE(WaitUntilDrained(1, 60s));
+}
+
 TEST_P(CopyHolderTest, DrainingHolderReturnsTheFlowOfAnEmptyReceiverFirst) {
   StoreFlows();
   LoseHost(kReceiver);

@@ -104,9 +104,9 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (is_copying) return;
   if (!is_own && (drain_state == DrainState::kFinished || (is_draining && offer.has_alternative)))
     return respond(CopyResult::kRefused);
-  if (!is_own &&
-      (copies_.IsFull() || (!can_use_headroom && !offer.is_handover &&
-                            !copies_.CheckRoom(id, offer.spec.owner_uid, attempt.size)))) {
+  if (!is_own && !(can_use_headroom || offer.is_handover
+                       ? copies_.HasRoom(id, attempt.size)
+                       : copies_.CheckRoom(id, offer.spec.owner_uid, attempt.size).has_value())) {
     return respond(CopyResult::kRefused, /*is_over_quota=*/true);
   }
   // A full witness could not vote, and no receiver could then restart and release these copies.

@@ -400,9 +400,11 @@ bool CopyStore::IsMirrorRequested(HostId receiver) const {
   return idle != idle_sets_.end() && idle->second.needs_mirror;
 }
 
-bool CopyStore::IsFull() const {
-  return services_.metrics.held_copy_bytes >= services_.options.storage_quota_bytes ||
-         services_.metrics.held_copies >= kIdleCoflowMultiple * services_.options.max_flow_count;
+bool CopyStore::HasRoom(const CopyId& id, uint64_t size) {
+  const NodeOptions& options = services_.options;
+  return FindCopy(id) != nullptr || reservations_.contains(id) ||
+         (user_byte_counts_.GetTotal() + size <= options.storage_quota_bytes &&
+          user_copy_counts_.GetTotal() < kIdleCoflowMultiple * options.max_flow_count);
 }
 
 Result<> CopyStore::CheckRoom(const CopyId& id, uint32_t uid, uint64_t size) {

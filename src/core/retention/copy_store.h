@@ -164,9 +164,10 @@ class CopyStore {
   [[nodiscard]] bool IsSending(CoflowKey key) const { return is_sending_(key); }
   // See HeldCopiesFrame::needs_mirror.
   [[nodiscard]] bool IsMirrorRequested(HostId receiver) const;
-  [[nodiscard]] bool IsFull() const;
-  // Fails if a new copy of `size` bytes, with the held and reserved ones, would exceed a limit of
-  // IsFull or the share of `uid`. A copy that is held or reserved needs no room.
+  // Whether a new copy of `size` bytes, with the held and reserved ones, is within the host's
+  // limits. A copy that is held or reserved needs no room.
+  [[nodiscard]] bool HasRoom(const CopyId& id, uint64_t size);
+  // The same, but it also fails beyond the share of `uid`.
   [[nodiscard]] Result<> CheckRoom(const CopyId& id, uint32_t uid, uint64_t size);
   // The size of a held or reserved copy of the same flow for another receiver.
   [[nodiscard]] std::optional<uint64_t> FindSizeForOtherReceiver(const CopyId& id) const;
