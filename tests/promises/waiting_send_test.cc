@@ -50,5 +50,21 @@ TEST_F(WaitingSendTest, SendToALostReceiverFailsAfterAMove) {
   }
 }
 
+// K2102. Only the sender still knows the deadline.
+TEST_F(WaitingSendTest, ReceiverThatRestartsWithoutItsLeadLearnsThatTheDeadlineHasPassed) {
+  Start({.host_count = 8});
+  Coflow stored = Create(0, {.timeout = 30s, .flows = {{0, 1, 2}, {1, 1, 3}}});
+  Open(stored);
+  const Log send_log = Send(stored, stored.flows[0], 1000);
+  const Log read = GetHost(1).Submit(ReadRequest{stored.spec});
+  cluster->RunFor(1s);
+  GetHost(0).Kill();
+  cluster->RunFor(28s);
+  Restart(1);
+  EXPECT_EQ(GetError(send_log), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(GetError(read), ErrorCode::kOutcomeUnknown);
+  EXPECT_LT(cluster->GetTime(), stored.deadline + 13s);
+}
+
 }  // namespace
 }  // namespace coflow

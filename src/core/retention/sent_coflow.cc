@@ -597,6 +597,12 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
     flow.Stop();
   }
   Acknowledge(flow, /*is_standby=*/frame.result == AttemptResult::kStandby);
+  // A receiver that has restarted without its lead counts the whole timeout from its start.
+  if (IsBulk(spec) && !spec.finish_late && !outcome_.IsFinal(spec) && IsOver() &&
+      spec.lead != services_.options.host && flow.GetReceiver() != spec.lead) {
+    sender_.ports_.GetTransmitter().Post(flow.GetReceiver(),
+                                         StatusFrame{.key = GetKey(), .time_left = 0s});
+  }
 }
 
 void SentCoflow::HandleIncarnation(HostId peer) {

@@ -325,6 +325,7 @@ void Follower::HandleStatus(HostId peer, const StatusFrame& frame) {
   if (view == nullptr) return;
   if (peer == view->spec.lead) return view->HandleLeadStatus(frame);
   view->MergeRelayedOutcome(frame.outcome);
+  if (frame.time_left) view->MergeOutcome({}, frame.time_left);  // A sender's upper bound.
 }
 
 void Follower::HandleMembership() {
