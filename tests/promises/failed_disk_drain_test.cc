@@ -50,5 +50,32 @@ TEST_F(QuorumTest, HostWithAFailedDiskDrainsOnlyOnceEverySetHasReplacedIt) {
   EXPECT_EQ(GetHistoryState(), HistoryState::kReady);
 }
 
+// K931. The disk of lead 1 fails between the Open and the success.
+TEST_F(QuorumTest, LeadWithAFailedDiskAnnouncesASuccessThatEveryWitnessHas) {
+  for (const bool is_disk_repaired : {false, true}) {
+    SCOPED_TRACE(is_disk_repaired);
+    StartCluster(6);
+    Coflow coflow = Create(1, {.timeout = 5s, .flows = {{0, 0, sender}}});
+    Open(coflow);
+    cluster->RunFor(1s);
+    GetHost(1).GetFileSystem().FailAfterOperations(0);
+    const Log send = Send(coflow, coflow.flows[0], kFlowBytes);
+    GetHost(1).SetDraining(true);
+    cluster->RunFor(40s);
+    ASSERT_EQ(CountDrainWork(GetHost(1).GetMetrics()), 0U);
+    EXPECT_EQ(GetError(send), std::nullopt);
+    GetHost(1).LosePower();
+    if (is_disk_repaired) {
+      StartHosts({1});
+      EXPECT_EQ(GetStatuses(GetHost(1).Submit(StatusRequest{coflow.spec})).back(),
+                Status::kComplete);
+    } else {
+      cluster->OmitMembers({1});
+    }
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
 }  // namespace
 }  // namespace coflow

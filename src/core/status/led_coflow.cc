@@ -19,6 +19,19 @@ constexpr size_t kMaxFlowListFrameBytes = 700;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
 // An entry of LeadFact::deadline with this id marks the others as substitutes for a lost one.
 constexpr uint64_t kLostClockId = UINT64_MAX;
+constexpr Duration kDiskFailurePollInterval = 1s;
+
+// Whether every witness, and at least two, have synced each fact. A success then survives the loss
+// of a disk although this host's lacks it, and so is final; see OutcomeSearch.
+bool AreFactsOnEveryWitness(const FactLog& facts) {
+  const WitnessGroup& group = facts.GetWitnessGroup();
+  return facts.IsCaughtUp() && group.GetState() == CoordinatorState::kElected &&
+         group.GetWitnesses().size() >= 2 && group.HasAllSessions() &&
+         std::ranges::all_of(group.GetWitnesses(), [&](HostId host) {
+           const WitnessLink& link = *group.FindLink(host);
+           return link.IsFilled() && !link.stream.HasUnsyncedValue();
+         });
+}
 
 }  // namespace
 
@@ -561,7 +574,8 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
       SetMonitoring(false);
     }
     SetState(state_, LeadState::kCommitting);
-    timer_.Set(std::max(GetResumptionEnd(), services.now));
+    timer_.Set(decided_.IsSuccess() ? services.now + kDiskFailurePollInterval
+                                    : std::max(GetResumptionEnd(), services.now));
   }
   const bool is_demotion = !outcome.HasEnded() && outcome.IsDemoted();
   const bool needs_commit = decided_.IsSuccess() || (IsResumable() && !is_demotion);
@@ -849,8 +863,12 @@ void LedCoflow::AnnounceUncommittedMiss() {
 void LedCoflow::HandleTimeout() {
   if (state_ == LeadState::kPolling) return CommitResumption();
   if (state_ == LeadState::kCommitting) {
-    if (!decided_.IsSuccess()) AnnounceUncommittedMiss();
-    return;
+    if (!decided_.IsSuccess()) return AnnounceUncommittedMiss();
+    if (lead_.log_.GetStore().GetDiskFailure() && uncommitted_move_count_ == 0 &&
+        AreFactsOnEveryWitness(lead_.facts_)) {
+      return AnnounceOutcome(decided_);
+    }
+    return timer_.Set(GetServices().now + kDiskFailurePollInterval);
   }
   if (state_ != LeadState::kFinished) {
     if (list_cursor_) DistributeList();
