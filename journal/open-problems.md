@@ -32,7 +32,6 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - `coflow bench --faults random` and `lab/audit` have no operator, so they fail if a host needs `coflow recover`, or a drain `coflow orphans prune`.
 - A drain that starts as a tenth of the fleet fails ends within 10 s on only half of the hosts, and `init` is refused if 8,000 of 10,000 listed hosts have never run; see [voter-placement.md](voter-placement.md).
 - Clusters of up to eight unlabelled hosts, and the scenario tests, keep the id order of voters.
-- On a new directory that has caught up, `recover` can ask for a restart with a message that wrongly says that other hosts have later facts.
 - A refused directory of 0.3.0 has been raised to format 6 by then, so only `coflow orphans export` reads it.
 - Draining every host leaves all witness sets on the last two.
 - The cost of the [read lease](read-lease.md) has not been measured with late reads.
@@ -61,7 +60,6 @@ These come from reading the code, and have no test yet.
 - If the preferred replica of 12 shards is silent, all of them go to one other replica, as in K1871.
 - With a round trip of 60 ms and 15% loss, 37% of the coflows of 3 s missed, against none with 0.7.0. That was before the fix of K1971.
 - The package's `postinst` starts a stopped daemon during an upgrade. `doctor` skips joiners while its directory loads.
-- While a `Release` of over 1,024 flow ids is between two slices, a `Read` may report a flow whose release is not yet written. After a failed `Release` on a full disk and a long removal, `Read` may give `data_loss`.
 - In a build in which two hosts count as wide, seed 6000055 of `operations` kept a mirror for over 60 s. Seed 6400057 of `many-disks` has a notice that is late by under 1 µs, also in 0.7.0.
 
 ## The independent check

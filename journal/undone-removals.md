@@ -20,17 +20,14 @@ It compared the watermarks, but stores its own 5 s late, so an intact disk looke
 Each WitnessWrite has that *synced version*, and a witness stores it with its watermark. It is at least the version of every fact that the owner has synced and then erased. A disk has it if its watermark does, or one of its facts of that epoch.
 An absent field means the watermark, which is the rule of 0.7.0. So no capability is needed, and a replica or a coordinator of that release only makes the owner more cautious.
 
-After a `Release`, the owner sends the version to one witness at once, at most every 200 ms. Without that, an idle host would wait for its next heartbeat. Sending it to all three cost three times as many datagrams.
+A `Release` succeeds only after a second commit, in which a write quorum stores that version ([K2170](bugs/bug-2170-rollback-during-removal-undoes-last-release.md)). At first the owner sent it to one witness after the reply,
+which took a third of the datagrams, but left the last release exposed. The witnesses also store their watermark then, because a deputy's `erased_version` must cover the release after their restart.
 
 The first version of this rule had two mistakes. It reported versions that a full disk had not got (K2058). And it kept the facts of the running coflows that the owner leads, although a receiver can accept a success that only the
 witnesses had (K2055). So a lead still forgets those, unless its disk has every change. Likewise, a success that a receiver had not synced is lost with its witnesses' facts, and the flows then need `allow_unknown_status`.
 
-The rule makes a current disk authoritative, so nothing may report a release that this disk lacks. `Release` did not, but `Read` did ([K2075](bugs/bug-2075-undone-removal-undoes-reported-release.md)), and now waits for the sync.
+The rule makes a current disk authoritative, so nothing may report a release that this disk lacks. `Release` did not, but `Read` did ([K2075](bugs/bug-2075-undone-removal-undoes-reported-release.md)), and now waits for the commit.
 The alternative was to count such a release in the synced version. A full disk would then look rolled back, and one failed `Release` would turn all of its other flows into orphans, as in K2058.
-
-What remains is a host that stops just after a release, before any witness keeps that version, is removed for `copy_retention`, and is rolled back without a declaration to just before the release.
-No host can tell that from a power loss before the release's sync. It is a case of [U8](undetectable-rollbacks.md), with the deputy's erasure as the second fault.
-To close it, every `Release` would have to wait for a second commit, of the synced version, after its own sync. That was not built.
 
 ## A holding that was closed without its lead is provisional
 

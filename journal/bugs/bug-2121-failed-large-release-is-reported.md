@@ -1,6 +1,6 @@
 # K2121: `Read` reports a large partial release that no disk has, and a restart undoes it
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the operator's tools. Release 0.7.0 has it too. The fix of [K2075](bug-2075-undone-removal-undoes-reported-release.md) does not cover it.
@@ -11,6 +11,6 @@ all 2,000 were released. After a clean restart of the daemon, it returns about 1
 **Cause** `Readers::AdvanceRelease` marks every flow as released in memory, but `Manifest::WriteParts` writes only 128 parts, or about 3,500 flows, for each commit. Only the waiting operation writes the next ones, and its
 timeout has erased it. `FactLog::AreFactsDurable` is then true, because it does not know of the manifest's unwritten parts.
 
-**What remains** The holding could write its changed parts without the operation, and `Read` could wait for those. No fix has been tried.
+**Fix** The holding notes that it has releases that are only in memory. A `Read` that would report one first writes the remaining parts, a slice for each commit.
 
-**Tests** `operations/failed_large_release_is_reported_and_undone`, which is expected to fail.
+**Tests** `OrphanTest.ReadReportsNoReleaseThatIsOnlyInMemory`, `operations/failed_large_release_is_reported_and_undone`.

@@ -1,6 +1,6 @@
 # K2122: On a full disk, `Read` waits for a partial release that the disk already has
 
-Status: open
+Status: fixed
 Severity: other (regression)
 
 **Found by** the independent, model-run test of the operator's tools. The fix of [K2075](bug-2075-undone-removal-undoes-reported-release.md) has caused it, and release 0.7.0 returns the flows.
@@ -10,6 +10,8 @@ Severity: other (regression)
 
 **Cause** `FactLog::AreFactsDurable` covers every fact of the holding. The repair records a new holder in the manifest, and the full disk cannot store that change.
 
-**What remains** `Read` could wait only for the log sequence of the holding's last release. No fix has been tried.
+**Fix** Each holding counts its uncommitted releases, and `Read` waits only for those.
 
-**Tests** `operations/full_disk_fails_read_after_synced_release`, which is expected to fail.
+**Cost** If the daemon restarts while its disk is full, and catches up with a change of that manifest, it takes the change for a release. A `Read` that depends on a release then waits for space.
+
+**Tests** `OrphanTest.ReadWaitsForNoChangeAfterASyncedRelease`, `operations/full_disk_fails_read_after_synced_release`.

@@ -1,6 +1,6 @@
 # K2124: `Read` reports a release that only the receiver's disk has, and the loss of that disk undoes it
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the operator's tools. Release 0.7.0 has it too. It is the converse of [K2075](bug-2075-undone-removal-undoes-reported-release.md), where only the witnesses had the release.
@@ -10,6 +10,8 @@ A job that checks a failed `Release` with `Read` does not repeat it. No `Release
 
 **Cause** `Readers::AdvanceRead` waits only for this host's disk, and `GetConfirmationTime` exempts a released holding from the confirmation by the witnesses.
 
-**What remains** `Read` could also wait while `Holding::is_release_pending` is set. No fix has been tried.
+**Fix** One rule now covers this, K2075, K2121 and K2122: `Read` reports a release only once it is committed, on this host's disk and at its witnesses.
 
-**Tests** `operations/disk_loss_undoes_reported_release`, which is expected to fail.
+**Cost** While the witnesses lack a release, a `Read` that depends on it fails with `unavailable`, as that `Release` does.
+
+**Tests** `OrphanTest.ReadReportsNoReleaseThatADiskLossCanUndo`, `operations/disk_loss_undoes_reported_release`.

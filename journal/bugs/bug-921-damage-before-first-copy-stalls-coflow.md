@@ -1,9 +1,7 @@
 # K921: A flow that is damaged before its first copy stalls its coflow until the deadline
 
-Status: partly fixed
+Status: fixed
 Severity: other
-
-Remaining: In a cluster of one host, a coflow still misses if its last flow arrives just after damage to an earlier one
 
 **Found by** a reading of the code in the independent, model-run test of the store, and then shown on daemons.
 
@@ -21,5 +19,6 @@ depends on an open manifest.
 **Tests.** `DamagedCopyTest.FlowThatIsDamagedBeforeItsFirstCopyIsSentAgain` fails without the fix. Script:
 `store/damaged_local_flow_stalls_coflow`.
 
-**What failed.** `store/only_host_seals_damaged_flow` is expected to fail. Sealing no manifest with a missing flow fixes that case in the simulator. It was not kept,
-because `DamagedCopyTest.SingleHostCompletesACoflowOnlyWithAllItsBlobs` requires such a coflow to wait, and would have to be replaced.
+**The last flow.** In a cluster of one host, nothing else delays the seal, so a last flow that arrived just after the damage was found still made the coflow miss. No manifest is now sealed while a flow is absent,
+or before a restarted host has applied its records of damage. `DamagedCopyTest.SingleHostSealsNoManifestWithADamagedFlow` and its variant with a restart fail without that, and so does `store/only_host_seals_damaged_flow`. `SingleHostCompletesACoflowOnlyWithAllItsBlobs` had relied on the miss.
+Its last flow is now small, so the damage is found after the seal, and its assertions are unchanged.

@@ -96,12 +96,42 @@ TEST_F(DamagedCopyTest, SingleHostCompletesACoflowOnlyWithAllItsBlobs) {
     cluster->RunFor(2s);
     const std::string name = FindBlobName(0);
     ASSERT_TRUE(GetHost(0).GetFileSystem().Rename(name, "unreadable"));
-    Send(stored, stored.flows[1], kBlobBytes);
+    // This flow seals the manifest before the damage is found, so the first is not sent again.
+    Send(stored, stored.flows[1], 100);
     cluster->RunFor(10s);
     ASSERT_FALSE(stored.watch->is_finished);
     ASSERT_TRUE(!is_restored || GetHost(0).GetFileSystem().Rename("unreadable", name));
     EXPECT_EQ(GetStatuses(stored.watch).back(), is_restored ? Status::kComplete : Status::kMissed);
   }
+}
+
+// K921. The last flow arrives after the damage was found, and before the first is received again.
+TEST_F(DamagedCopyTest, SingleHostSealsNoManifestWithADamagedFlow) {
+  Start({.host_count = 1});
+  stored = Create(0, {.timeout = 100s, .flows = {{0, 0, 0}, {1, 0, 0}}});
+  Open(stored);
+  Send(stored, stored.flows[0], kBlobBytes);
+  cluster->RunFor(2s);
+  ASSERT_TRUE(GetHost(0).GetFileSystem().Remove(FindBlobName(0)));
+  Send(stored, stored.flows[1], kBlobBytes);
+  ExpectOnTime(stored);
+  EXPECT_EQ(ReadVerified(stored, 0, kBlobBytes).size(), 2U);
+}
+
+// K921. The last flow waits for the list, before the restarted host has applied its own record.
+TEST_F(DamagedCopyTest, RestartedSingleHostSealsNoManifestWithADamagedFlow) {
+  Start({.host_count = 1});
+  stored = Create(0, {.timeout = 100s, .flows = {{0, 0, 0}, {1, 0, 0}}});
+  Open(stored);
+  Send(stored, stored.flows[0], kBlobBytes);
+  cluster->RunFor(2s);
+  ASSERT_TRUE(GetHost(0).GetFileSystem().Remove(FindBlobName(0)));
+  cluster->RunFor(1s);  // The host finds the damage, and checks the blob again.
+  GetHost(0).Kill();
+  Send(stored, stored.flows[1], 100);
+  ASSERT_TRUE(GetHost(0).Start());
+  EXPECT_EQ(GetStatuses(stored.watch).back(), Status::kComplete);
+  for (const Log& send : stored.sends) EXPECT_EQ(GetError(send), std::nullopt);
 }
 
 TEST_F(DamagedCopyTest, VerdictOnReplacedBytesIsIgnored) {

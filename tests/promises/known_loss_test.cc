@@ -5,6 +5,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "promises/quorum_fixture.h"
+#include "store/log_format.h"
 
 namespace coflow {
 namespace {
@@ -167,6 +168,92 @@ TEST_F(KnownLossTest, ReleaseSurvivesAFalseAssumeCurrent) {
   RestoreFiles(disks);
   ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
   ExpectKnownFailure(!IsReadable(coflow));
+}
+
+// U17.
+TEST_F(KnownLossTest, DrainEndsAlthoughTheHostHasOrphans) {
+  const Snapshots disks = TakeSnapshots({0, 1, 2, 3});
+  StoreCoflow();
+  cluster->RunFor(15s);
+  KillHosts({0, 1, 2, 3});
+  RestoreSnapshots(disks);
+  cluster->RunFor(20s);
+  ASSERT_EQ(GetHost(sender).GetMetrics().orphaned_flows, 1U);
+  GetHost(sender).SetDraining(true);
+  cluster->RunFor(5min);
+  ExpectKnownFailure(CountDrainWork(GetHost(sender).GetMetrics()) == 0);
+}
+
+// U19.
+TEST_F(KnownLossTest, NewClusterStoresACoflowWhileOneListedHostIsSilent) {
+  for (HostId host = 0; host <= sender; ++host) LoseHost(host);
+  StartHosts({0, 1, 2, 3, 5});
+  cluster->RunFor(60s);
+  ExpectKnownFailure(GetError(LaunchCoflow().sends[0]) == std::nullopt);
+  for (const HostId host : {0, 1, 2, 3, 5}) ASSERT_EQ(InitializeHistory(host), std::nullopt);
+  StoreCoflow();
+}
+
+// U20.
+TEST_F(KnownLossTest, DrainedClusterRestartsWithoutOneHost) {
+  for (HostId host = 0; host <= sender; ++host) DrainHost(host);
+  KillHosts({0, 1, 2, 3, 4, 5});
+  StartHosts({0, 1, 2, 3, 4});
+  cluster->RunFor(60s);
+  ExpectKnownFailure(cluster->SumMetrics().needs_recovery == 0);
+  StartHosts({sender});
+  cluster->RunFor(60s);
+  EXPECT_EQ(cluster->SumMetrics().needs_recovery, 0U);
+}
+
+// U18. Host 3 holds the copy, and is the only witness that is left when the receiver returns.
+TEST_F(KnownLossTest, ReturnedReceiverDeliversItsFlowsBesideOneOtherHost) {
+  StartCluster(4);
+  const Coflow coflow = StoreCoflow();
+  KillHosts({0});
+  for (const HostId host : {1, 2}) {
+    cluster->RunFor(60s);
+    LoseHost(host);
+  }
+  cluster->RunFor(60s);
+  StartHosts({0});
+  ExpectKnownFailure(IsReadable(coflow));
+  ASSERT_TRUE(RecoverHistory(0, /*assume_current=*/true));
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+// U15.
+TEST_F(KnownLossTest, DaemonStartsWithADamagedLogRecord) {
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(5s);
+  KillHosts({0});
+  MemoryFileSystem& disk = GetHost(0).GetFileSystem();
+  const std::vector<FileInfo> files = disk.ListFiles().value();
+  for (const FileInfo& file : files)
+    ASSERT_TRUE(!file.name.starts_with("log-0") ||
+                disk.CorruptByte(file.name, kSegmentHeaderBytes));
+  ExpectKnownFailure(GetHost(0).Start().has_value());
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+// The remainder of K931. Hosts 1 and 2 keep the facts of the removed host 0.
+TEST_F(KnownLossTest, OneOfTheLastTwoHostsDrainsWithAFailedDisk) {
+  for (const bool has_failed : {false, true}) {
+    allow_single_copy = true;
+    StartCluster(3);
+    ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+    RemoveHosts({0});
+    cluster->RunFor(30s);
+    if (has_failed) GetHost(1).GetFileSystem().FailAfterOperations(0);
+    // Causes a write.
+    const Coflow coflow = Launch(2, {.timeout = 900ms, .flows = {{0, 2, 1}}}, kFlowBytes);
+    GetHost(2).Submit(ReleaseRequest{coflow.spec});
+    cluster->RunFor(30s);
+    const bool has_drained = DrainHost(1);
+    if (has_failed) return ExpectKnownFailure(has_drained);
+    ASSERT_TRUE(has_drained);
+  }
 }
 
 }  // namespace

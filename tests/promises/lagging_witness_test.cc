@@ -83,5 +83,25 @@ TEST_F(QuorumTest, WitnessesOfAHostThatIsLostBeforeItsFirstWatermarkAreReplaced)
   EXPECT_EQ(GetHistoryState(), HistoryState::kReady);
 }
 
+// K1933. The old directory of host 1 has a set that names it, and the current set names another.
+TEST_F(LaggingWitnessTest, ReturnedDirectoryLearnsThatTheSetOfARemovedHostNamesAnother) {
+  StartCluster(4);
+  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+  cluster->RunFor(10s);
+  const Snapshots first_disks = TakeSnapshots({1});
+  Restart(1, /*wipe_disk=*/true);
+  cluster->RunFor(10s);
+  RemoveHosts({0});
+  cluster->RunFor(20s);
+  GetHost(2).Kill();
+  cluster->RunFor(30s);  // Hosts 1 and 3 remain as the witnesses of host 0.
+  GetHost(1).Kill();
+  GetHost(1).RestoreDisk(first_disks.at(1), RestoreKind::kUndeclaredBlocks);
+  StartHosts({1, 2});
+  cluster->RunFor(60s);
+  CountLaggingWitnesses();
+  EXPECT_EQ(CountLaggingWitnesses(), 0U);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -43,6 +43,12 @@ class OrphanTest : public QuorumTest {
     ExpectOnTime(coflow);
     return coflow;
   }
+  // Of the flows 0 to `flow_count` - 1.
+  Log StartRelease(const Coflow& coflow, size_t flow_count) {
+    ReleaseRequest request{.spec = coflow.spec, .force_sync = true};
+    for (FlowId flow_id = 0; flow_id < flow_count; ++flow_id) request.flow_ids.push_back(flow_id);
+    return GetHost(0).Submit(std::move(request));
+  }
   Coflow OrphanCopies(size_t flow_count = 1, uint64_t size = kFlowBytes) {
     Coflow coflow = StoreFlows(flow_count, size);
     RollBackQuorum(early_disks);
@@ -679,7 +685,10 @@ TEST_F(OrphanTest, ReadReportsNoReleaseThatAnUndoneRemovalCanUndo) {
       const ReadRequest other_read{.spec = coflow.spec, .flow_ids = {coflow.flows[1].id}};
       EXPECT_EQ(GetError(GetHost(0).Submit(other_read)), std::nullopt);
     }
+    // A simulated kill lets the write in progress succeed, even on a failed disk.
+    const Snapshots failed_disks = TakeSnapshots({0});
     GetHost(0).LosePower();
+    GetHost(0).GetFileSystem().Restore(failed_disks.at(0));
     RemoveReceiverTemporarily();
     StartHosts({0});
     EXPECT_EQ(ReadVerified(coflow, 0, kFlowBytes).size(), 2U);
@@ -710,6 +719,132 @@ TEST_F(OrphanTest, RollbackDuringAnUndoneRemovalUndoesNoRelease) {
     EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
     EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes, /*allow_unknown_status=*/true), IsEmpty());
   }
+}
+
+// K2170. The second Release returns within 200 ms of the first, and the witnesses lose power too.
+TEST_F(OrphanTest, RollbackToJustBeforeTheLastReleaseDuringAnUndoneRemovalUndoesNoRelease) {
+  for (const bool force_sync : {true, false}) {
+    for (const bool restarts_witnesses : {false, true}) {
+      SCOPED_TRACE(testing::Message() << force_sync << restarts_witnesses);
+      StartWithOptions({.retry_period = 2s, .copy_retention = 10s});
+      const Coflow first = StoreCoflow();
+      const Coflow second = StoreCoflow();
+      cluster->RunFor(10s);
+      ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{.spec = first.spec, .force_sync = true})),
+                std::nullopt);
+      cluster->RunFor(1ms);
+      const Snapshots disks = TakeSnapshots({0});
+      const ReleaseRequest release{.spec = second.spec, .force_sync = force_sync};
+      ASSERT_EQ(GetError(GetHost(0).Submit(release)), std::nullopt);
+      GetHost(0).LosePower();
+      for (HostId host = 1; restarts_witnesses && host <= 3; ++host) GetHost(host).LosePower();
+      if (restarts_witnesses) StartHosts({1, 2, 3});
+      RemoveReceiverTemporarily();
+      GetHost(0).RestoreDisk(disks.at(0), RestoreKind::kUndeclaredBlocks);
+      StartHosts({0});
+      cluster->RunFor(10s);
+      EXPECT_EQ(GetReadError(second), ErrorCode::kOutcomeUnknown);
+    }
+  }
+}
+
+// K2121. The Read falls between two slices of the ids, or follows a Release that has failed between
+// two slices of the manifest's parts.
+TEST_F(OrphanTest, ReadReportsNoReleaseThatIsOnlyInMemory) {
+  for (const bool has_failed : {false, true}) {
+    SCOPED_TRACE(has_failed);
+    StartWithOptions({});
+    const Coflow coflow = StoreFlows(10'000, 10);
+    const ReadRequest read{.spec = coflow.spec, .flow_ids = {has_failed ? 9998U : 0U}};
+    ASSERT_EQ(GetError(GetHost(0).Submit(read)), std::nullopt);  // Renews the lease.
+    if (has_failed) DropFrames<WitnessWriteFrame>(INT_MAX);
+    const Log release = StartRelease(coflow, 9999);
+    ASSERT_TRUE(!has_failed || GetError(release) == ErrorCode::kUnavailable);
+    cluster->GetFabric().SetFilter(nullptr);
+    cluster->RunFor(has_failed ? 20s : 100us);
+    ASSERT_EQ(GetError(GetHost(0).Submit(read)), ErrorCode::kNotFound);
+    GetHost(0).LosePower();
+    StartHosts({0});
+    EXPECT_EQ(GetError(GetHost(0).Submit(read)), ErrorCode::kNotFound);
+  }
+}
+
+// K2124. Only the receiver's disk has the release.
+TEST_F(OrphanTest, ReadReportsNoReleaseThatADiskLossCanUndo) {
+  for (const size_t released_count : {1, 2}) {
+    for (const bool loses_disk : {false, true}) {
+      SCOPED_TRACE(testing::Message() << released_count << loses_disk);
+      StartWithOptions({});
+      const Coflow coflow = StoreFlows(2, kFlowBytes);
+      cluster->RunFor(5s);
+      DropFrames<WitnessWriteFrame>(INT_MAX);
+      StartRelease(coflow, released_count);
+      const ReadRequest read{.spec = coflow.spec, .flow_ids = {0}};
+      const Log first_read = GetHost(0).Submit(read);
+      cluster->RunFor(1s);
+      EXPECT_FALSE(first_read->is_finished);
+      if (loses_disk) {
+        GetHost(0).LosePower();
+        GetHost(0).GetFileSystem().Wipe();
+      }
+      cluster->GetFabric().SetFilter(nullptr);
+      StartHosts({0});
+      EXPECT_EQ(GetError(GetHost(0).Submit(read)),
+                loses_disk ? std::nullopt : std::optional(ErrorCode::kNotFound));
+    }
+  }
+}
+
+// K2122. The disk cannot store the new holder of the other flow.
+TEST_F(OrphanTest, ReadWaitsForNoChangeAfterASyncedRelease) {
+  for (const bool restarts_receiver : {false, true}) {
+    SCOPED_TRACE(restarts_receiver);
+    StartWithOptions({});
+    const Coflow coflow = StoreFlows(2, kFlowBytes);
+    ASSERT_EQ(GetError(StartRelease(coflow, 1)), std::nullopt);
+    if (restarts_receiver) Restart(0);
+    cluster->RunFor(5s);
+    GetHost(0).GetFileSystem().FailAfterOperations(0);
+    GetHost(sender).Kill();
+    cluster->RunFor(20s);
+    EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), testing::ElementsAre(1));
+  }
+}
+
+// K2171.
+TEST_F(OrphanTest, OtherRequestsRunBetweenTheSlicesOfARelease) {
+  const Coflow coflow = StoreFlows(3000, 10);
+  const ReadRequest read{.spec = coflow.spec, .flow_ids = {2998}};
+  ASSERT_EQ(GetError(GetHost(0).Submit(read)), std::nullopt);  // Renews the lease.
+  const Log release = StartRelease(coflow, 2999);
+  cluster->RunFor(100us);
+  EXPECT_EQ(GetError(GetHost(0).Submit(read)), std::nullopt);
+  EXPECT_EQ(GetError(release), std::nullopt);
+  EXPECT_EQ(GetError(GetHost(0).Submit(read)), ErrorCode::kNotFound);
+}
+
+// K2172. The Release deletes the blob, but another process takes the space.
+TEST_F(OrphanTest, FailedReleaseAndAnUndoneRemovalAreNoDataLoss) {
+  StartWithOptions({.copy_retention = 10s});
+  const Coflow coflow = Launch(4, {.timeout = 5s, .flows = {{0, 0, sender}}}, 3'000'000);
+  ExpectOnTime(coflow);
+  cluster->RunFor(10s);
+  GetHost(0).GetFileSystem().SetCapacity(0);
+  Launch(4, {.timeout = 900ms, .flows = {{0, 0, sender}}}, 900'000);  // Blocks the log.
+  cluster->RunFor(1s);
+  ASSERT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
+  GetHost(0).LosePower();
+  GetHost(0).GetFileSystem().SetCapacity(MemoryFileSystem::kUnlimited);
+  cluster->SetMembers({0}, false);
+  cluster->RunFor(40s);
+  cluster->SetMembers({0}, true);
+  StartHosts({0});
+  cluster->RunFor(10s);
+  EXPECT_THAT(GetReadError(coflow), testing::AnyOf(std::nullopt, ErrorCode::kNotFound));
+  EXPECT_EQ(GetHost(0).GetMetrics().flows_lost, 0U);
+  EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  cluster->RunFor(30s);
+  ExpectNothingStored();
 }
 
 // K1710. The receiver dies before it has stored the watermark of the manifest.

@@ -56,14 +56,6 @@ void ChangeStream::RequestSync(Duration sync_delay) {
   if (was_lazy) AwaitAck();
 }
 
-void ChangeStream::ReportSyncedVersion() {
-  if (session_ == 0 || sent_synced_version_ == table_.GetSyncedVersion()) return;
-  if (send_index_ == GetEndIndex()) AppendChange({});
-  if (services_.now < next_report_time_) return;
-  next_report_time_ = services_.now + kLazyChangeDelay;
-  send_timer_.SetIfEarlier(std::max(services_.now, next_burst_time_));
-}
-
 // With nothing unsent, an empty frame carries the request for a sync.
 void ChangeStream::SendChanges() {
   const uint64_t end_index =
@@ -74,7 +66,7 @@ void ChangeStream::SendChanges() {
   size_t burst_size = 0;
   do {
     WitnessWriteFrame frame{owner_, session_, send_index_};
-    frame.synced_version = sent_synced_version_ = table_.GetSyncedVersion();
+    frame.synced_version = table_.GetSyncedVersion();
     for (size_t size = 0; send_index_ < end_index; ++send_index_) {
       const FactChange& change = changes_[send_index_ - first_index_];
       const Fact fact{change.id, change.version,

@@ -21,9 +21,6 @@ class ChangeStream {
   void AppendChange(FactChange change);
   // Sends the queued changes now, and has the witness sync them within `sync_delay`.
   void RequestSync(Duration sync_delay);
-  // Every frame has the table's synced version. This sends one now, unless it has just done so, and
-  // otherwise with the lazy changes.
-  void ReportSyncedVersion();
   void HandleAck(const WitnessAckFrame& frame);
 
   // The highest FactChange::sequence that the witness has synced.
@@ -65,8 +62,6 @@ class ChangeStream {
   size_t window_size_ = kMaxWindowSize;
   uint64_t durable_sequence_ = 0;
   Time next_burst_time_;
-  Time next_report_time_;  // See ReportSyncedVersion.
-  FactVersion sent_synced_version_;
   Timer send_timer_;
   Retry retry_;
 };

@@ -8,6 +8,7 @@ namespace {
 // Beyond this many changes, a host without a quorum refuses new coflows.
 constexpr size_t kMaxQueuedChangeCount = 200'000;
 constexpr Duration kWriteErrorPollInterval = 100ms;
+constexpr Duration kSyncedVersionInterval = 200ms;
 
 }  // namespace
 
@@ -102,7 +103,7 @@ FactVersion FactLog::GetCompleteVersion() const {
 }
 
 void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
-  COFLOW_CHECK(state_ != CatchUpState::kMerging || IsClaimed(id));
+  COFLOW_CHECK(state_ != CatchUpState::kMerging || IsClaimed(id) || id == kEndFactId);
   COFLOW_CHECK(!value || value->GetSize() <= kMaxFactBytes);
   if (group_.GetEpoch() == 0 || !deferred_calls_.empty()) {
     deferred_calls_.emplace_back([this, id, value] { ApplyChange(id, value); });
@@ -230,13 +231,24 @@ void FactLog::AdvanceSyncedVersion(FactVersion version) {
   if (!IsOfOtherHistory(version)) table_.AdvanceSyncedVersion(version);
 }
 
-// A deputy merges every replica before it erases any, so one witness suffices until the next
-// frames.
-void FactLog::ReportSyncedVersion() {
-  std::list<WitnessLink>& links = group_.GetLinks();
-  const auto link = std::ranges::max_element(
-      links, {}, [](const WitnessLink& other) { return other.stream.GetDurableSequence(); });
-  if (link != links.end()) link->stream.ReportSyncedVersion();
+void FactLog::CommitSyncedVersion(bool is_urgent, std::function<void()> callback) {
+  if (table_.GetSyncedVersion() == committed_synced_version_) return callback();
+  synced_version_callbacks_.push_back(std::move(callback));
+  is_synced_version_urgent_ |= is_urgent;
+  synced_version_timer_.SetIfEarlier(
+      is_urgent ? services_.now : std::max(services_.now, next_synced_version_time_));
+}
+
+// A witness stores the synced version of a frame that has a change of kEndFactId.
+void FactLog::WriteSyncedVersion() {
+  next_synced_version_time_ = services_.now + kSyncedVersionInterval;
+  ApplyChange(kEndFactId, nullptr);
+  WaitUntilReplicated(std::exchange(is_synced_version_urgent_, false) ? 0s : kSyncedVersionInterval,
+                      [this, version = table_.GetSyncedVersion(),
+                       callbacks = std::exchange(synced_version_callbacks_, {})] {
+                        committed_synced_version_ = version;
+                        for (const auto& callback : callbacks) callback();
+                      });
 }
 
 // A later epoch is no evidence, because a disk that was rolled back can write claimed facts.

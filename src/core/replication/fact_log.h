@@ -111,9 +111,10 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   }
   // Whether this host's disk has the current value of every fact of `key` and `kind`.
   [[nodiscard]] bool AreFactsDurable(CoflowKey key, FactKind kind) const;
-  // Tells a witness that this host's disk has the committed changes. Even if a deputy then
-  // erases their replicas, a disk that lacks one of those changes does not count as current.
-  void ReportSyncedVersion();
+  // Calls `callback` once a write quorum has stored the current synced version. Even if a deputy
+  // then erases the replicas, a disk that lacks a change up to it does not count as current. Calls
+  // without `is_urgent` share at most five commits a second.
+  void CommitSyncedVersion(bool is_urgent, std::function<void()> callback);
   // Writes the fact with index 0 again, and any other of `key` and `kind` that has an earlier
   // epoch. Calls `callback` once the witnesses have them all under the current epoch. They then
   // supersede those of any daemon that was elected before this call, and that daemon must resign.
@@ -190,6 +191,7 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   // The absence of a fact from a replica with that synced version then shows no release.
   [[nodiscard]] bool HasRestoredVersion(FactVersion synced_version) const;
   void AdvanceSyncedVersion(FactVersion version);
+  void WriteSyncedVersion();
   void RequestWitnessSyncs(Duration sync_delay);
   void HedgeCommit();
   void AdvanceCommit();
@@ -248,6 +250,12 @@ class FactLog final : private WitnessGroup::Delegate, private HistoryCommands::D
   HostId deferred_witness_ = kUnknownHost;
   LatencyEstimate commit_latency_;
   uint64_t clock_id_sum_ = 0;
+  // See CommitSyncedVersion.
+  std::vector<std::function<void()>> synced_version_callbacks_;
+  bool is_synced_version_urgent_ = false;
+  FactVersion committed_synced_version_;
+  Time next_synced_version_time_;
+  Timer synced_version_timer_{services_.timers, [this] { WriteSyncedVersion(); }};
   Timer progress_timer_;
   Timer hedge_timer_;
 };

@@ -200,14 +200,18 @@ void FactTable::ScheduleSave() {
 
 // A watermark that became durable before its facts would make them look erased.
 void FactTable::SaveWatermark() {
-  log_.WaitUntilDurable(kLazySync, [this, watermark = watermark_, number = record_.number] {
-    if (number != record_.number) return SaveWatermark();
+  log_.WaitUntilDurable(kLazySync, [this, watermark = watermark_, count = watermark_reset_count_] {
+    if (count != watermark_reset_count_) return SaveWatermark();
     StoreWatermark(watermark);
-    if (record_.owner != services_.options.host &&
-        record_.synced_version.value_or(record_.watermark) != synced_version_) {
-      AppendReplicaRecord();
-    }
+    StoreSyncedVersion();
   });
+}
+
+void FactTable::StoreSyncedVersion() {
+  if (record_.owner != services_.options.host &&
+      record_.synced_version.value_or(record_.watermark) != synced_version_) {
+    AppendReplicaRecord();
+  }
 }
 
 void FactTable::StoreWatermark(FactVersion watermark) {
@@ -224,6 +228,7 @@ void FactTable::StoreVote(const Ballot& ballot, const WitnessSet& witnesses) {
 
 void FactTable::ResetWatermark() {
   watermark_timer_.Stop();
+  ++watermark_reset_count_;
   if (watermark_ == FactVersion{}) return;
   record_.watermark = watermark_ = {};
   AppendReplicaRecord();
@@ -231,6 +236,7 @@ void FactTable::ResetWatermark() {
 
 void FactTable::ReplaceHistory(const WitnessSet& witnesses) {
   watermark_timer_.Stop();
+  ++watermark_reset_count_;
   record_.watermark = watermark_ = synced_version_ = {};
   fact_epoch_ = 0;
   record_.ballot = {};
@@ -246,6 +252,7 @@ void FactTable::DiscardFacts() {
 
 void FactTable::RenewDirectoryId(bool keeps_watermark) {
   watermark_timer_.Stop();
+  ++watermark_reset_count_;
   if (!keeps_watermark) record_.watermark = {};
   watermark_ = record_.watermark;
   record_.directory_salt = services_.random() | 1;

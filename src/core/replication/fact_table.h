@@ -71,8 +71,10 @@ class FactTable {
   // The owner's disk has a fact or a watermark of at least this version, unless it was rolled back.
   // It is no lower than the version of any fact that the owner has synced and then erased.
   [[nodiscard]] FactVersion GetSyncedVersion() const { return synced_version_; }
-  // The log gets it with the next watermark.
+  // The log gets it with the next watermark, or at StoreSyncedVersion.
   void SetSyncedVersion(FactVersion version);
+  // Appends a record, unless the last one has the synced version.
+  void StoreSyncedVersion();
   void AdvanceSyncedVersion(FactVersion version) {
     SetSyncedVersion(std::max(version, synced_version_));
   }
@@ -124,6 +126,7 @@ class FactTable {
   FactVersion watermark_;
   FactVersion synced_version_;
   uint64_t fact_epoch_ = 0;
+  uint64_t watermark_reset_count_ = 0;
   ReplicaRecord record_;  // The last one in the log.
   GroupKind record_kind_ = GroupKind::kReplica;
   LogSequence record_sequence_ = 0;  // Of the last record, in the group of that kind.

@@ -261,6 +261,11 @@ void Witness::HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
       frame.watermark != FactVersion{}) {
     replica->table.SetSyncedVersion(*frame.synced_version);
   }
+  // See FactLog::CommitSyncedVersion. A deputy records the watermark as the erased_version.
+  if (std::ranges::count(frame.changes, kEndFactId, &Fact::id) > 0) {
+    replica->table.StoreWatermark(replica->owner_watermark);
+    replica->table.StoreSyncedVersion();
+  }
   replica->table.AdvanceWatermark(frame.watermark);
   session.watermark = std::max(session.watermark, frame.watermark);
   log_.WaitUntilDurable(frame.sync_delay, [this, replica, written = session] {
@@ -343,20 +348,20 @@ void Witness::HandleTakeoverTimeout(Replica& replica) {
                                [this, &replica] { replica.resignation_timer.Set(services_.now); });
 }
 
-// A deputy may have found a newer set, in which other hosts have replaced this one.
+// A deputy may have found a newer set, in which other hosts or another directory of this host have
+// replaced this one.
 void Witness::HandleResignation(Replica& replica) {
   const std::unique_ptr<Deputy> deputy = std::move(replica.deputy);
   if (!deputy) return;
   replica.notice_count = 0;
   const WitnessSet& set = deputy->GetWitnessGroup().GetWitnessSet();
   const HistoryId history = replica.table.GetWitnesses().GetHistory();
-  if ((set.GetHistory() == history && IsWitness(set, services_.options.host)) ||
-      services_.now < replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator)) {
-    return;
-  }
+  if (services_.now < replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator)) return;
   if (set.GetHistory() != history) return LeaveHistory(replica, set);
+  const HostId host = services_.options.host;
+  if (IsWitness(set, host) && !IsBackup(set, host, replica.table.GetDirectoryId())) return;
   replica.table.StoreVote(replica.table.GetBallot(), set);
-  StartDiscard(replica);
+  if (!IsWitness(set, host)) StartDiscard(replica);
 }
 
 bool Witness::MayEraseFacts(HostId owner) const {

@@ -284,6 +284,7 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
     has_absent_flow |= flow == nullptr && !holding.missing_flows && !holding.was_sealed;
     if (flow != nullptr && flow->state != FlowState::kReleased) {
       manifest.SetFlowState(*flow, FlowState::kReleased);
+      holding.has_unwritten_releases = true;
     }
   }
   if (holding.AreAllFlowsReleased()) {
@@ -308,7 +309,25 @@ bool Inventory::WriteReleases(Holding& holding) {
     holding.digest = manifest.GetDigest();
     WriteFact(holding);
   }
+  if (std::exchange(holding.has_unwritten_releases, false)) AwaitReleaseCommit(holding);
   return true;
+}
+
+bool Inventory::FlushReleases(Holding& holding) {
+  return (!holding.has_unwritten_releases || WriteReleases(holding)) &&
+         holding.uncommitted_release_count == 0;
+}
+
+std::function<void()> Inventory::CountUncommittedRelease(Holding& holding) {
+  ++holding.uncommitted_release_count;
+  return [reference = std::weak_ptr(holdings_.at(holding.key))] {
+    if (const HoldingRef current = reference.lock()) --current->uncommitted_release_count;
+  };
+}
+
+void Inventory::AwaitReleaseCommit(Holding& holding) {
+  if (!holding.spec.recomputable)
+    facts_.WaitUntilCommitted(kLazySync, CountUncommittedRelease(holding));
 }
 
 // The commit latency shows how slow this host is, and so how long its job needs for the Read.
@@ -328,8 +347,9 @@ Time Inventory::GetLatestSharedReleaseTime(const Holding& holding) const {
 void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome) {
   Holding& holding = *GetHolding(spec, key);
   if (holding.state == HoldingState::kReleased) {
-    if (std::exchange(holding.has_expired_unsealed, false)) WriteFact(holding);
-    return;
+    if (!std::exchange(holding.has_expired_unsealed, false)) return;
+    WriteFact(holding);
+    return AwaitReleaseCommit(holding);
   }
   const bool was_closed = holding.IsClosedWithoutLead();
   if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
@@ -344,8 +364,15 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
   holding.release_time = services_.now;
   holding.is_release_pending = holding.NeedsCopies() && holding.was_sealed && !holding.is_moved;
   holding.end_time = std::max(holding.deadline, services_.now);
+  // On a full disk, this record overtakes the blocked ones together with the drop of the flows.
+  if (holding.is_release_pending && holding.outcome.IsSuccess() &&
+      !std::exchange(holding.has_tombstone, true)) {
+    log_.AppendRecord(MakeGroup(key, GroupKind::kCopyTombstone),
+                      CopyTombstoneRecord{services_.options.host, key});
+  }
   EnterState(holding, HoldingState::kReleased);
   WriteFact(holding);
+  AwaitReleaseCommit(holding);
   if (!holding.is_release_pending) return;
   facts_.WaitUntilReplicated(can_share_receipts ? kLazyDelay / 4 : kLazySync, [this, key] {
     if (Holding* released = FindHolding(key)) released->is_release_pending = false;
@@ -498,6 +525,7 @@ void Inventory::HandleExpiry(Holding& holding) {
   if (holding.is_release_pending)
     return holding.expiry_timer.Set(RoundUpToSecond(services_.now + 1s));
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
+  if (holding.has_tombstone) DropTombstone(holding.key);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
   if (holding.spec.finish_late || holding.outcome.is_lead_lost) NoteChange(holding.key);
   holdings_.erase(CoflowKey{holding.key});

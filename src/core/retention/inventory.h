@@ -128,9 +128,13 @@ struct Holding {
   uint32_t revocation_count = 0;  // See HostState. The lead remembers it longer than a view does.
   // The loss of this disk would undo the release, and the flows would then need their copies.
   bool is_release_pending = false;
+  bool has_tombstone = false;                // In the log; see ReleaseAdopter.
+  bool has_unwritten_releases = false;       // From ReleaseFlows until WriteReleases returns true.
+  bool has_suspect_flows = false;            // Until InventoryLoader::TakeSuspectFlows.
   bool is_ending_committed = false;          // In this incarnation; see Readers::CommitManifest.
   bool is_early_delivery_committed = false;  // Likewise.
   EarlyDelivery early_delivery = EarlyDelivery::kNone;
+  uint32_t uncommitted_release_count = 0;  // Of the written ones.
   Time release_time;
   Quarantine quarantine = Quarantine::kNone;
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
@@ -219,6 +223,12 @@ class Inventory {
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);
   // Writes a slice of the facts that ReleaseFlows has changed. Returns true after the last.
   bool WriteReleases(Holding& holding);
+  // Returns true if every release of the holding is committed. Otherwise it writes a slice of those
+  // that are only in memory, because their Release may have failed before its last slice.
+  bool FlushReleases(Holding& holding);
+  void DropTombstone(CoflowKey key) {
+    log_.GetStore().Drop(MakeGroup(key, GroupKind::kCopyTombstone));
+  }
   // Releases an unreleased holding although no job has.
   void ExpireHolding(Holding& holding);
   // A release before this time is committed at once, so that one Receipt reports both it and the
@@ -287,6 +297,9 @@ class Inventory {
   // Enters a state from kSealed on.
   void EnterState(Holding& holding, HoldingState state);
   void WriteFact(const Holding& holding);
+  // Counts a release in uncommitted_release_count, until the result is called.
+  std::function<void()> CountUncommittedRelease(Holding& holding);
+  void AwaitReleaseCommit(Holding& holding);
   // Changes only the memory.
   void RestoreQuarantine(Holding& holding, Quarantine quarantine);
   void ScheduleExpiry(Holding& holding);

@@ -47,6 +47,7 @@ void InventoryLoader::RestoreFlows(CoflowKey key, std::span<const FlowRecord> fl
             flow.durable_size == 0 ? holding->manifest->FindFlow(id.flow_id) : nullptr;
         stored != nullptr && stored->attempt == flow.attempt) {
       suspect_flows_.insert(id);
+      holding->has_suspect_flows = true;
       continue;
     }
     suspect_flows_.erase(id);
@@ -59,9 +60,10 @@ void InventoryLoader::RestoreFlows(CoflowKey key, std::span<const FlowRecord> fl
   inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
 }
 
-std::vector<CopyId> InventoryLoader::TakeSuspectFlows(const Holding& holding) {
+std::vector<CopyId> InventoryLoader::TakeSuspectFlows(Holding& holding) {
   std::vector<CopyId> ids;
   if (holding.state <= HoldingState::kSuspended) return ids;
+  holding.has_suspect_flows = false;
   for (auto id = suspect_flows_.lower_bound({holding.key});
        id != suspect_flows_.end() && id->key == holding.key; id = suspect_flows_.erase(id)) {
     ids.push_back(*id);
@@ -161,6 +163,9 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
     facts.EraseFacts(key, FactKind::kReceiver);
     return true;
   }
+  // The catch-up has committed the facts at the witnesses, but does not wait for a full disk.
+  if (!manifest_ && !facts.AreFactsDurable(key, FactKind::kReceiver))
+    facts.WaitUntilDurable(inventory_.CountUncommittedRelease(*holding));
   if (!manifest_) manifest_ = inventory_.CreateManifest(*holding);
   if (fact && (!fact->is_released || fact->digest.flow_count > kSliceSize)) {
     manifest_->Reserve(std::min(fact->digest.flow_count, kMaxFlowCount));

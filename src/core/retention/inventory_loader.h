@@ -31,7 +31,7 @@ class InventoryLoader {
   // Those of FlowStorage::LogSuspect, and those that were being written again.
   // It returns none for a holding that is not yet loaded or is suspended, whose flows take no
   // verdict.
-  std::vector<CopyId> TakeSuspectFlows(const Holding& holding);
+  std::vector<CopyId> TakeSuspectFlows(Holding& holding);
 
   // Whether a holding that is yet to be loaded had a manifest, and nothing but its facts show that.
   [[nodiscard]] bool IsOnlyEvidenceOfManifest(CoflowKey key) const;

@@ -265,6 +265,11 @@ std::optional<Error> Readers::CheckReleasedFlows(const Operation& operation,
 std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation& operation) {
   const CoflowView& view = *operation.view;
   if (!operation.is_committing) {
+    // Each slice changes the holding, which would start the next in the same iteration.
+    if (operation.next_index > 0 && operation.next_index < operation.flow_ids.size() &&
+        operation.timer.IsSet()) {
+      return std::nullopt;
+    }
     Holding* holding = inventory_.FindHolding(view.key);
     if (auto error = CheckReleasedFlows(operation, holding)) return std::move(*error);
     if (!view.spec.recomputable &&
@@ -301,26 +306,25 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
     operation.is_committing = true;
     operation.expiry = kNever;
     // Commits are ordered, so the next slice waits for this one instead of delaying other coflows.
-    facts_.WaitUntilCommitted(
-        operation.kind == Kind::kSyncedRelease || !is_written ? 0s : kLazySync,
-        [this, handle, is_written, key = view.key] {
-          facts_.ReportSyncedVersion();
-          Operation* release = operations_.Find(key, handle);
-          if (release == nullptr) return;
-          // The Receipts leave now. A job at its senders' quotas sends again after the reply.
-          const Duration delay = release->kind == Kind::kRelease ? 2 * kLazyDelay : Duration{};
-          if (is_written) {
-            release->reply_time =
-                std::max(services_.now + delay, facts_.GetLease().GetPredecessorExpiry());
-            const Time time = release->reply_time;
-            delay > 0s ? release->timer.SetLazily(time) : release->timer.Set(time);
-          } else {
-            release->is_committing = false;
-            NoteChange(key);
-          }
-        });
+    const bool is_urgent = operation.kind == Kind::kSyncedRelease;
+    facts_.WaitUntilCommitted(is_urgent || !is_written ? 0s : kLazySync, [=, this, key = view.key] {
+      if (is_written)
+        return facts_.CommitSyncedVersion(is_urgent, [=, this] { ScheduleReply(key, handle); });
+      if (Operation* release = operations_.Find(key, handle)) release->is_committing = false;
+      NoteChange(key);
+    });
   }
   return CheckReleaseTimeout(operation);
+}
+
+void Readers::ScheduleReply(CoflowKey key, RequestHandle handle) {
+  Operation* release = operations_.Find(key, handle);
+  if (release == nullptr) return;
+  // The Receipts may just be leaving. A job at its senders' quotas sends again after the reply.
+  const Duration delay = release->kind == Kind::kRelease ? 2 * kLazyDelay : Duration{};
+  release->reply_time = std::max(services_.now + delay, facts_.GetLease().GetPredecessorExpiry());
+  const Time time = release->reply_time;
+  delay > 0s ? release->timer.SetLazily(time) : release->timer.Set(time);
 }
 
 std::optional<NodeReply> Readers::CheckReleaseTimeout(Operation& operation) {
@@ -332,13 +336,13 @@ std::optional<NodeReply> Readers::CheckReleaseTimeout(Operation& operation) {
                                  .value());
 }
 
-// The witnesses' record does not suffice: a deputy erases it if this host is removed, and the disk
-// restores the flows if that removal is undone.
+// The loss of the disk undoes a release that the witnesses lack. And a deputy erases their record
+// if this host is removed, so that the disk restores the flows if that removal is undone.
 std::optional<NodeReply> Readers::WaitForDurableRelease(RequestHandle handle,
                                                         Operation& operation) {
   if (!std::exchange(operation.is_committing, true)) {
     operation.expiry = kNever;
-    facts_.WaitUntilDurable([this, handle, key = operation.view->key] {
+    facts_.WaitUntilCommitted(0s, [this, handle, key = operation.view->key] {
       if (Operation* waiting = operations_.Find(key, handle)) waiting->is_committing = false;
       NoteChange(key);
     });
@@ -410,8 +414,7 @@ std::optional<NodeReply> Readers::AdvanceRead(RequestHandle handle, Operation& o
   if (holding != nullptr && holding->state == HoldingState::kReleased && !has_expired_early) {
     if (!has_record && !outcome.IsFailure(spec))
       return facts_.ExplainError(MakeUnknownOutcomeError(spec));
-    if (!facts_.AreFactsDurable(view.key, FactKind::kReceiver))
-      return WaitForDurableRelease(handle, operation);
+    if (!inventory_.FlushReleases(*holding)) return WaitForDurableRelease(handle, operation);
     return MakeError(ErrorCode::kNotFound,
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
         .value();
@@ -539,7 +542,7 @@ std::optional<NodeReply> Readers::CollectFlows(RequestHandle handle, Operation& 
       continue;
     }
     if (flow != nullptr && flow->state == FlowState::kReleased && !are_releases_durable) {
-      are_releases_durable = facts_.AreFactsDurable(holding.key, FactKind::kReceiver);
+      are_releases_durable = inventory_.FlushReleases(holding);
       if (!are_releases_durable) return WaitForDurableRelease(handle, operation);
     }
     if (flow != nullptr ? flow->state == FlowState::kReleased : is_success) {

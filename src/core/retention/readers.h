@@ -74,8 +74,10 @@ class Readers {
   std::optional<NodeReply> AdvanceRead(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> CollectFlows(RequestHandle handle, Operation& operation,
                                         Holding& holding, bool is_success);
-  // For a read that would report a release while FactLog::AreFactsDurable is false.
+  // For a read that would report a release while Inventory::FlushReleases returns false.
   std::optional<NodeReply> WaitForDurableRelease(RequestHandle handle, Operation& operation);
+  // For a release that is committed.
+  void ScheduleReply(CoflowKey key, RequestHandle handle);
   // Returns an error once the operation has waited too long for the sync of a release.
   std::optional<NodeReply> CheckReleaseTimeout(Operation& operation);
   [[nodiscard]] NodeReply ReadUnrecordedFlows(Operation& operation) const;

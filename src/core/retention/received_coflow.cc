@@ -291,7 +291,9 @@ void ReceivedCoflow::UpdateReport() {
 void ReceivedCoflow::SealIfComplete() {
   if (state_ != ReceiveState::kReceiving || holding_->state > HoldingState::kSealed ||
       holding_->manifest->GetFlows().size() != listed_count_ ||
-      listed_count_ < holding_->assigned_flow_count || !HasSecondCopies()) {
+      listed_count_ < holding_->assigned_flow_count || !HasSecondCopies() ||
+      (IsStoring() &&
+       (holding_->has_suspect_flows || holding_->manifest->CountAbsentFlows() > 0))) {
     return;
   }
   if (IsStoring() && !layers_.inventory.SealHolding(*holding_))

@@ -21,6 +21,10 @@ bool ReleaseAdopter::AdoptTombstone(CoflowKey key) {
 
 void ReleaseAdopter::AdoptSlice() {
   if (!inventory_.IsRecovered()) return;
+  for (size_t count = 0; count < kSliceSize / 4 && !tombstone_keys_.empty(); ++count) {
+    AdoptOwnTombstone(tombstone_keys_.back());
+    tombstone_keys_.pop_back();
+  }
   for (size_t count = 0; count < kSliceSize / 4 && !facts_.empty(); ++count, facts_.pop_front()) {
     const FactChange& fact = facts_.front();
     Holding* holding = inventory_.FindHolding(fact.id.key);
@@ -31,7 +35,15 @@ void ReleaseAdopter::AdoptSlice() {
     const Bytes value = fact.value->GetResidentBytes();
     fact.id.index == 0 ? AdoptRelease(*holding, value) : AdoptFlowReleases(*holding, value);
   }
-  if (!facts_.empty()) timer_.Set(services_.now + kSliceInterval);
+  if (!facts_.empty() || !tombstone_keys_.empty()) timer_.Set(services_.now + kSliceInterval);
+}
+
+void ReleaseAdopter::AdoptOwnTombstone(CoflowKey key) {
+  Holding* holding = inventory_.FindHolding(key);
+  if (holding == nullptr || !holding->was_sealed) return inventory_.DropTombstone(key);
+  holding->has_tombstone = true;
+  if (holding->state != HoldingState::kReleased)
+    inventory_.ReleaseHolding(holding->spec, key, holding->outcome);
 }
 
 // Without a success, the release can be an expiry after which the flows were received again.

@@ -141,6 +141,8 @@ void StoredCoflows::ReplayLog() {
             },
             [&](const OrphanRecord& record) { orphans_.RestoreRecord(record, group); },
             [&](const CopyTombstoneRecord& record) {
+              if (record.receiver == services_.options.host && record.key == key)
+                return release_adopter_.RestoreTombstone(key);
               copies_.GetTombstones().InsertTombstone(record, key);
             },
             [&](const CopyRecord& record) {
