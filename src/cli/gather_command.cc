@@ -166,7 +166,15 @@ class GatherCommand final : public Command {
       if (ids->empty()) return MakeError(ErrorCode::kInvalidArgument, "--shard-ids is empty");
       options_.shard_ids.insert(options_.shard_ids.end(), ids->begin(), ids->end());
     }
-    return {};
+    if (!WritesFiles() || !shards_.empty()) return {};
+    std::vector<uint64_t> sorted_ids = options_.shard_ids;
+    std::ranges::sort(sorted_ids);
+    const auto repeated_id = std::ranges::adjacent_find(sorted_ids);
+    if (repeated_id == sorted_ids.end()) return {};
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "--shard-ids must be distinct, because --output has one file for each id, got {} twice",
+        *repeated_id);
   }
 
   Result<> ResolveShards(HostNames& hosts) {

@@ -151,6 +151,8 @@ TEST_F(CliGatherTest, RejectsBadArguments) {
               FailsWith(ExitCode::kUsage, "KEY=VALUE"));
   EXPECT_THAT(RunOn(0, {"gather", "test", "1", "--shard-ids", "1,2"}),
               FailsWith(ExitCode::kUsage, "shard_ids"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "--shard-ids", "3-5,4", "--output", "/proc/absent"}),
+              FailsWith(ExitCode::kUsage, "got 4 twice"));
 }
 
 }  // namespace
