@@ -399,7 +399,7 @@ void DaemonConnection::AcceptSubmissions() {
     if (is_closed_ && !handler) return;
     if (!request || is_closed_) {
       return session_.EnqueueDelivery(std::move(handler),
-                                      request ? MakeClosedError() : request.error());
+                                      is_closed_ ? MakeClosedError() : request.error());
     }
     const uint64_t estimated_bytes = was_sent ? 0 : EstimateBufferedBytes(*request);
     if (handler) ++accepted_count_;

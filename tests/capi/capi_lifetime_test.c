@@ -142,6 +142,8 @@ static void test_shutdown_ends_running_and_later_calls(coflow_client* caller) {
   coflow_shut_down_client(caller);
   EXPECT(join_gather(thread) == NULL);
   EXPECT(run_gather(caller) == NULL);
+  const coflow_served_shards no_change = {0};
+  EXPECT(coflow_update_service(caller, "test", NULL, &no_change) == COFLOW_ERROR_UNAVAILABLE);
   EXPECT_OK(coflow_reply(last_request, "", 0));
 }
 
