@@ -26,6 +26,34 @@ thread_local const StandbyNotifier::HandlerScope* current_scope = nullptr;
 thread_local bool is_in_concurrent_notice = false;
 thread_local StandbyNotifier::Watcher* notified_watcher = nullptr;
 
+// A standby waits on its own CPUs, but a thread or a process that the job's callback starts must
+// not inherit them.
+class StandbyAffinity {
+ public:
+  void Initialize(const cpu_set_t& own_cpus) {
+    own_cpus_ = own_cpus;
+    is_wide_ = sched_getaffinity(0, sizeof all_cpus_, &all_cpus_) == 0;
+  }
+  void Narrow() {
+    if (std::exchange(is_wide_, false)) sched_setaffinity(0, sizeof own_cpus_, &own_cpus_);
+  }
+  // Does nothing on another thread, or if the operator has moved this one.
+  void Widen() {
+    cpu_set_t cpus{};
+    if (is_wide_ || CPU_COUNT(&own_cpus_) == 0 || sched_getaffinity(0, sizeof cpus, &cpus) != 0 ||
+        !CPU_EQUAL(&cpus, &own_cpus_))
+      return;
+    is_wide_ = sched_setaffinity(0, sizeof all_cpus_, &all_cpus_) == 0;
+  }
+
+ private:
+  cpu_set_t own_cpus_{};
+  cpu_set_t all_cpus_{};
+  bool is_wide_ = false;
+};
+
+thread_local StandbyAffinity standby_affinity;
+
 // Since Linux 6.12, a waking thread with a shorter time slice preempts the running one. Earlier
 // kernels ignore the field. It needs no privilege, and does not change the share of the CPU.
 void RequestShortTimeSlice() {
@@ -60,6 +88,7 @@ struct StandbyNotifier::Watcher {
     notice_time = kNever;
     has_standby_notice = true;
     is_notice_running = true;
+    standby_affinity.Widen();
     Watcher* const outer_watcher = std::exchange(notified_watcher, this);
     handler(StatusUpdate{.status = status, .at_risk = true, .deadline = deadline});
     notified_watcher = outer_watcher;
@@ -148,7 +177,7 @@ StandbyNotifier::StandbyNotifier()
 void StandbyNotifier::RunStandby(size_t index) {
   current_notifier = this;
   Standby& standby = standbys_[index];
-  sched_setaffinity(0, sizeof standby.cpus, &standby.cpus);
+  standby_affinity.Initialize(standby.cpus);
   RequestShortTimeSlice();
   std::vector<Timer> timers;  // A heap.
   size_t compaction_size = kTimerBatchSize;
@@ -171,6 +200,7 @@ void StandbyNotifier::RunStandby(size_t index) {
       std::ranges::make_heap(timers, std::greater(), &Timer::time);
       compaction_size = 2 * timers.size() + kTimerBatchSize;
     }
+    standby_affinity.Narrow();
     WaitUntil(standby, timers.empty() ? kNever : timers.front().time);
   }
 }

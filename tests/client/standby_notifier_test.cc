@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <sstream>
 
 #include "client/event_loop.h"
@@ -46,6 +47,24 @@ TEST_F(StandbyNotifierTest, RaisesAtRiskOnceWithoutTheIoThread) {
   Deliver(handler, {.status = Status::kAdmitted, .at_risk = true});
   Deliver(handler, {.status = Status::kComplete});
   EXPECT_THAT(updates_, ElementsAre("pending!", "admitted!", "complete"));
+}
+
+TEST_F(StandbyNotifierTest, AThreadThatANoticeStartsMayUseEveryCpu) {
+  const auto count_cpus = [] {
+    cpu_set_t cpus{};
+    sched_getaffinity(0, sizeof cpus, &cpus);
+    return CPU_COUNT(&cpus);
+  };
+  for (int round = 0; round < 4; ++round) {
+    std::atomic<int> cpu_count = 0;
+    ReplyHandler handler = [&](const NodeReply& /*reply*/) {
+      cpu_count = std::async(std::launch::async, count_cpus).get();
+    };
+    notifier_.StartTimer(notifier_.WrapHandler(Clock::now(), 20ms, Clock::now() + 20ms,
+                                               NoticeMode::kSerialized, handler));
+    ASSERT_TRUE(WaitUntil([&] { return cpu_count != 0; }));
+    EXPECT_EQ(cpu_count, count_cpus());
+  }
 }
 
 // K1562. The node reports a gather's version only once.
