@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "daemon/startup_monitor.h"
+#include "ipc/interruptible_close.h"
 #include "runtime/node_runtime.h"
 #include "runtime/process.h"
 
@@ -16,6 +17,7 @@ namespace {
 Result<ipc::Descriptor> OpenSignalDescriptor() {
   // Writes report these conditions as EPIPE and EFBIG instead.
   for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
+  ipc::EnableCloseInterruption();
   sigset_t signals;
   sigemptyset(&signals);
   for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);

@@ -11,6 +11,7 @@
 
 #include "base/background.h"
 #include "ipc/file_payload.h"
+#include "ipc/interruptible_close.h"
 
 namespace coflow::ipc {
 namespace {
@@ -41,7 +42,8 @@ void Descriptor::Close() {
     return;
   }
   const auto status = GetFileStatus(value, StatusSource::kKernelCache);
-  RunInBackground(status ? status->device : kUnknownDeviceQueue, [value] { close(value); });
+  if (status) return RunInBackground(status->device, [value] { close(value); });
+  RunInBackground(kUnknownDeviceQueue, [value] { CloseWithoutLinger(value); });
 }
 
 tl::unexpected<Error> MakeSystemError(int error_number, std::string_view operation) {
