@@ -1,4 +1,4 @@
-/* The C API. It mirrors coflow::Client; see docs/c-api.md.
+/* The C API. It covers most of coflow::Client; see docs/c-api.md.
  *
  * The ABI is stable within a SOVERSION: structures keep their size and their fields, and
  * enumerations only gain values.
@@ -355,8 +355,8 @@ coflow_error coflow_serve_with_release(coflow_client* client, const char* servic
                                        const coflow_serve_options* options, uint32_t concurrency,
                                        const coflow_served_shards* shards);
 /* Changes the registration of coflow_serve_shards. It returns once other hosts know the change, and
- * the requests for what it removes are answered. `current_version` selects the registration, and
- * may be NULL if the client has only one for `service`. */
+ * the requests for what it removes are answered, or 10 s have passed. `current_version` selects the
+ * registration, and may be NULL if the client has only one for `service`. */
 coflow_error coflow_update_service(coflow_client* client, const char* service,
                                    const char* current_version, const coflow_served_shards* shards);
 /* Sends new requests for `service` elsewhere, and cancels those that are still unanswered after 10
@@ -494,8 +494,8 @@ coflow_error coflow_send_file(coflow_client* client, const char* spec, uint64_t 
 coflow_error coflow_send_file_range(coflow_client* client, const char* spec, uint64_t flow_id,
                                     uint16_t receiver, const char* path, uint64_t offset,
                                     uint64_t size, coflow_send** send);
-/* Waits for the flow's result and frees `send`. COFLOW_OK means that the coflow is complete. In a
- * callback it fails instead of waiting, and the flow goes on. */
+/* Waits for the flow's result and frees `send`. COFLOW_OK means that the coflow is complete, or has
+ * finished late. In a callback it fails instead of waiting, and the flow goes on. */
 coflow_error coflow_finish_send(coflow_send* send);
 /* Discards the result; the flow keeps running. Accepts NULL. */
 void coflow_free_send(coflow_send* send);

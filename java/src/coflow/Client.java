@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  *
  * <p>Every method is thread-safe, and reports an error as a {@link CoflowException}. A
  * <em>callback</em> is a consumer of {@link #streamGather}, or a stage without an executor that
- * depends on a gather's future. Callbacks run on the client's I/O thread, and must not block.
+ * depends on a gather's future. Callbacks run on a thread of the library, and must not block.
  */
 public final class Client implements AutoCloseable {
   private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(10);
@@ -110,7 +110,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * Changes a registration that has shard ids or a version. It returns once other hosts know the
-   * change, and the requests for the shards or the version that it removes are answered.
+   * change, and the requests for the shards or the version that it removes are answered, or 10 s
+   * have passed.
    */
   public void updateService(String service, ServiceUpdate update) {
     byte[] name = encodeText("service", service);
