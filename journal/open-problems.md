@@ -41,8 +41,6 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - The [directory id](directory-id.md) is untested on NFS, ZFS, F2FS and FUSE.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Listing the lost hosts in `removed_host_ids` ends that.
-- A duplicate host id is reported only once the replaced daemon sends a datagram. One that has no data directory and runs no job sends none, so no counter
-  moves and `doctor` passes. The other hosts then see only a restart at a new address.
 - A drain names the missing voters of a silent host, but not those of a running one that has lost its quorum.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.

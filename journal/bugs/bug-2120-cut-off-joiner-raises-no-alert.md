@@ -1,6 +1,6 @@
 # K2120: A joiner that is cut off raises no alert, and passes `coflow doctor`
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the alert rules, in a running Prometheus. Release 0.7.0 has it too.
@@ -9,8 +9,8 @@ Severity: other
 and shows `ok peers: no other host to probe`. A listed host in that state raises the alert and fails `doctor`.
 
 **Cause** `Peers::CountUnreachablePeers` counts only listed and published hosts, and a silent host leaves the directory 5 s after its suspicion. The joiner so forgets every other host, although it keeps sending them digests.
-`doctor` probes the same hosts. Neither uses `HostTable::IsCutOff`, by which the joiner's gathers say that it is cut off.
+`doctor` probes the same hosts.
 
-**What remains** A joiner could count and probe its lost seeds and listed hosts. No fix has been tried.
+**Fix** A joiner without any live peer counts its lost seeds and listed hosts in `unreachable_peers`, and `doctor` then fails.
 
-**Tests** `operations/cut_off_joiner_raises_no_alert`, which is expected to fail.
+**Tests** `test_commands_do_not_take_a_silent_seed_for_an_absent_one`, and `operations/cut_off_joiner_raises_no_alert`.

@@ -103,23 +103,35 @@ class ShardsCommand final : public DaemonCommand {
         "shard has too few live replicas, and 7 if no host serves the service.");
   }
 
-  [[nodiscard]] Versions CollectVersions(const HostRecords& records) const {
+  [[nodiscard]] bool IsSelected(const nlohmann::json& registration) const {
+    return registration.at("service") == service_ &&
+           (!owner_uid_ || registration.at("owner_uid") == *owner_uid_) &&
+           (!version_ || registration.at("version") == *version_);
+  }
+
+  [[nodiscard]] Versions CollectVersions(const DirectoryListing& listing) const {
     Versions versions;
     std::map<uint32_t, std::set<uint64_t>> shard_ids_by_owner;
-    for (const auto& [id, host] : records) {
+    for (const auto& [id, host] : listing.records) {
       for (const nlohmann::json& registration : host.at("registrations")) {
+        if (!IsSelected(registration)) continue;
         const uint32_t owner_uid = registration.at("owner_uid");
         const std::string version = registration.at("version");
-        if (registration.at("service") != service_ || owner_uid_.value_or(owner_uid) != owner_uid ||
-            version_.value_or(version) != version) {
-          continue;
-        }
         for (const uint64_t shard_id : registration.at("shard_ids")) {
           Replica& replica = versions[{owner_uid, version}][shard_id][id];
           replica.host = &host;
           replica.weight = std::max(replica.weight, registration.at("weight").get<uint64_t>());
           shard_ids_by_owner[owner_uid].insert(shard_id);
         }
+      }
+    }
+    // The shards of a silent host are expected too.
+    for (const auto& [id, host] : listing.lost_records) {
+      for (const nlohmann::json& registration : host.at("registrations")) {
+        if (!IsSelected(registration)) continue;
+        const uint32_t owner_uid = registration.at("owner_uid");
+        for (const uint64_t shard_id : registration.at("shard_ids"))
+          shard_ids_by_owner[owner_uid].insert(shard_id);
       }
     }
     for (auto& [key, shards] : versions) {
@@ -162,9 +174,13 @@ class ShardsCommand final : public DaemonCommand {
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& /*info*/,
                                const Output& output) override {
-    const auto records = LoadHostRecords(admin);
-    if (!records) return tl::unexpected(records.error());
-    const Versions versions = CollectVersions(*records);
+    const auto listing = LoadDirectoryListing(admin);
+    if (!listing) return tl::unexpected(listing.error());
+    const Versions versions = CollectVersions(*listing);
+    if (versions.empty() && !listing->uncertainty.empty()) {
+      return MakeError(ErrorCode::kUnavailable, "the daemon knows no host that serves {:?}; {}",
+                       service_, listing->uncertainty);
+    }
     if (versions.empty()) {
       return MakeError(ErrorCode::kNotFound,
                        "no host serves shard ids of service {:?}{}; only root and the daemon's "

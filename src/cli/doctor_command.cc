@@ -102,8 +102,14 @@ class DoctorCommand final : public DaemonCommand {
     std::ranges::copy(CheckNetwork(info), std::back_inserter(findings));
     const auto peers = SelectPeers(admin, info.at("host_id"), findings);
     if (!peers) return tl::unexpected(peers.error());
-    const auto peer_findings = CheckPeers(*peers, MakeProbeFunction(admin), timeout_);
+    auto peer_findings = CheckPeers(*peers, MakeProbeFunction(admin), timeout_);
     if (!peer_findings) return tl::unexpected(peer_findings.error());
+    if (!stores_data && peers_.empty() && peers->empty() &&
+        info.at("node").value("unreachable_peers", 0) > 0) {
+      *peer_findings = {
+          {"peers", Severity::kFailure, "neither its seeds nor any other host responds",
+           "Check that a seed runs, and that the UDP ports are open in both directions."}};
+    }
     if (stores_data)
       std::ranges::copy(CheckDisk(info.at("data_directory").get<std::string>()),
                         std::back_inserter(findings));

@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kDirectoryLoadTimeout = std::chrono::seconds(6);
 constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds(20);
 
-Result<HostRecords> LoadRecordsUntil(AdminClient& admin, Time deadline) {
-  HostRecords records;
+Result<DirectoryListing> LoadListingUntil(AdminClient& admin, Time deadline) {
+  DirectoryListing listing;
   for (HostId cursor = 0;;) {
     const auto page = ExecuteAdmin(admin, AdminCommand::kListDirectory, {{"cursor", cursor}});
     if (!page) return tl::unexpected(page.error());
@@ -21,20 +21,28 @@ Result<HostRecords> LoadRecordsUntil(AdminClient& admin, Time deadline) {
       std::this_thread::sleep_for(kDirectoryPollInterval);
       continue;
     }
-    for (const nlohmann::json& host : page->at("hosts")) records[host.at("id")] = host;
-    if (!page->contains("cursor")) return records;
+    for (const nlohmann::json& host : page->at("hosts")) listing.records[host.at("id")] = host;
+    for (const nlohmann::json& host : page->value("lost_hosts", nlohmann::json::array()))
+      listing.lost_records[host.at("id")] = host;
+    listing.uncertainty = page->value("uncertainty", "");
+    if (!page->contains("cursor")) return listing;
     cursor = page->at("cursor");
   }
 }
 
 }  // namespace
 
+Result<DirectoryListing> LoadDirectoryListing(AdminClient& admin) {
+  return LoadListingUntil(admin, Clock::now() + kDirectoryLoadTimeout);
+}
+
 Result<HostRecords> LoadHostRecords(AdminClient& admin) {
-  return LoadRecordsUntil(admin, Clock::now() + kDirectoryLoadTimeout);
+  return LoadDirectoryListing(admin).map(
+      [](DirectoryListing listing) { return std::move(listing.records); });
 }
 
 HostRecords GetKnownHostRecords(AdminClient& admin) {
-  return LoadRecordsUntil(admin, Time::min()).value_or(HostRecords());
+  return LoadListingUntil(admin, Time::min()).value_or(DirectoryListing()).records;
 }
 
 void AddJoinerNames(const std::string& socket_path, HostNames& names) {

@@ -8,7 +8,14 @@ namespace coflow {
 // As in the result of AdminCommand::kListDirectory.
 using HostRecords = std::map<HostId, nlohmann::json>;
 
-// Waits while the daemon loads the directory.
+struct DirectoryListing {
+  HostRecords records;
+  HostRecords lost_records;  // See DirectoryPage, also for the next.
+  std::string uncertainty;
+};
+
+// These two wait while the daemon loads the directory.
+Result<DirectoryListing> LoadDirectoryListing(AdminClient& admin);
 Result<HostRecords> LoadHostRecords(AdminClient& admin);
 // Does not wait, and is empty if the daemon has no directory.
 HostRecords GetKnownHostRecords(AdminClient& admin);

@@ -232,10 +232,12 @@ nlohmann::json NodeRuntime::ListDirectory(uint32_t uid, const nlohmann::json& ar
   nlohmann::json listing{{"hosts", nlohmann::json::array()}, {"is_loaded", page.is_loaded}};
   if (page.cursor) listing["cursor"] = *page.cursor;
   const bool sees_all_users = uid == 0 || uid == geteuid();
-  for (const ListedHost& host : page.hosts) {
-    listing["hosts"].push_back(
-        DescribeHost(host, [&](uint32_t owner_uid) { return sees_all_users || owner_uid == uid; }));
-  }
+  const auto is_visible = [&](uint32_t owner_uid) { return sees_all_users || owner_uid == uid; };
+  for (const ListedHost& host : page.hosts)
+    listing["hosts"].push_back(DescribeHost(host, is_visible));
+  for (const ListedHost& host : page.lost_hosts)
+    listing["lost_hosts"].push_back(DescribeHost(host, is_visible));
+  listing["uncertainty"] = page.uncertainty;
   return listing;
 }
 

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import json
+import re
 import signal
 import subprocess
+import time
 import tomllib
 
 import pytest
@@ -148,6 +150,29 @@ def test_shards_reports_too_few_replicas(joiners):
         ]
 
 
+def test_commands_do_not_take_a_silent_seed_for_an_absent_one(
+    build_directory, cluster_directory, start_process
+):
+    """K2120 and K2127."""
+    joiners = Joiners(build_directory, cluster_directory, start_process)
+    seed = joiners.start_daemon("first", bind_address=joiners.seed)
+    joiners.start_daemon("second")
+    with (
+        coflow.Client(joiners.get_socket_path("first")) as first,
+        coflow.Client(joiners.get_socket_path("second")) as second,
+    ):
+        serve_shards(first, [0])
+        wait_until_gathered(second, [0])
+        seed.kill()
+        wait_until(lambda: list(joiners.list_hosts("second")) == ["second"])
+        assert joiners.run_cli("second", "shards", "search").returncode == 5
+        doctor = joiners.run_cli("second", "doctor")
+        assert doctor.returncode == 11 and "neither its seeds" in doctor.stdout
+        serve_shards(second, [1])
+        result = joiners.run_cli("second", "shards", "search")
+        assert result.returncode == 11 and "of the shards 0" in result.stderr
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_joiner_leaves_and_its_job_follows_it_to_another_id(joiners, signal_number):
     daemon = joiners.start_daemon("second")
@@ -208,3 +233,22 @@ def test_a_daemon_waits_for_a_seed_that_starts_later(
     assert stopped.wait(TIMEOUT) == 0
     joiners.start_daemon("first", bind_address=joiners.seed)
     wait_until(lambda: "early" in joiners.list_hosts("first"))
+
+
+def test_an_idle_node_with_a_duplicate_id_is_reported(cluster, cluster_directory):
+    """U37. An embedded node has no data directory, so it sends no heartbeats."""
+
+    def get_counter(name):
+        return json.loads(cluster.run_cli(0, "status", "--json").stdout)["node"][name]
+
+    cluster_file, other_file = (cluster_directory / name for name in ("cluster.toml", "other.toml"))
+    for host_id in (1, 2):
+        cluster.stop_host(host_id)
+    text = cluster_file.read_text()
+    address = re.findall(r'address = "(.*)"', text)[2]
+    other_file.write_text(text.replace(address, find_free_addresses(1)[0]))
+    with coflow.Client.start_embedded(cluster_file, 2):
+        wait_until(lambda: get_counter("peer_restarts") == 1)
+        time.sleep(2)  # Its handshake ends.
+        with coflow.Client.start_embedded(other_file, 2):
+            wait_until(lambda: get_counter("duplicate_host_reports") > 0)

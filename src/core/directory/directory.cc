@@ -89,7 +89,7 @@ bool Directory::HasBeenPaused() const {
   return rings_.GetHostCount() > 0 && services_.now > last_heartbeat_time_ + kMaxHeartbeatInterval;
 }
 
-std::string Directory::DescribeUncertainty(const ShardQuery& query) {
+std::string Directory::DescribeUncertainty(const ShardQuery& query) const {
   if (!IsLoaded()) return "it has not loaded its directory";
   if (const std::optional<HostId> host = table_.FindEarlierReplica(query))
     return fmt::format("host {} did until it stopped responding or restarted", *host);
@@ -361,13 +361,17 @@ DirectoryPage Directory::ListHosts(HostId cursor) const {
   DirectoryPage page{.is_loaded = services_.options.joiner_link_mbps
                                       ? services_.now >= GetLoadDeadline()
                                       : IsGossiping()};
+  page.uncertainty = DescribeUncertainty({});
   size_t byte_count = 0;
   page.cursor = store_.VisitRecords(kAllBuckets, cursor, [&](HostId host, const auto& stored) {
     constexpr size_t kHostCostBytes = 256;
     if (byte_count >= kDirectoryPageBytes) return false;
     byte_count += kHostCostBytes + stored.bytes.size();
-    if (services_.published_hosts.Contains(host))
+    if (services_.published_hosts.Contains(host)) {
       page.hosts.push_back({host, !stored.IsLive(), *DecodeHostRecord(stored.bytes)});
+    } else if (stored.is_lost && table_.IsUnconfirmed(host)) {
+      page.lost_hosts.push_back({host, true, *DecodeHostRecord(stored.bytes)});
+    }
     return true;
   });
   return page;

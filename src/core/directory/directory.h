@@ -113,6 +113,11 @@ class Directory {
   std::optional<HostId> OfferId(std::string_view address, uint64_t first_attempt) {
     return id_allocator_.OfferId(address, first_attempt);
   }
+  // For a joiner without any live peer, its seeds and the listed hosts that it has lost; else 0.
+  [[nodiscard]] size_t CountUnreachableSeeds() const {
+    const bool is_alone = services_.options.joiner_link_mbps && rings_.GetHostCount() == 0;
+    return is_alone ? table_.GetLostHosts().GetHosts(LostHosts::Kind::kStable).size() : 0;
+  }
   [[nodiscard]] std::vector<HostId> ListContacts() const;
   // The first page has the cursor 0.
   [[nodiscard]] DirectoryPage ListHosts(HostId cursor) const;
@@ -128,7 +133,7 @@ class Directory {
   // Learns from a record with this host's id what an earlier incarnation has served.
   void HandleOwnRecord(const RecordVersion& version, Bytes bytes);
   // Why the directory may lack the shard; empty if it is certain that no host serves it.
-  std::string DescribeUncertainty(const ShardQuery& query);
+  [[nodiscard]] std::string DescribeUncertainty(const ShardQuery& query) const;
   [[nodiscard]] bool HasBeenPaused() const;
   void HandlePullEnd(PullResult result);
   void HandleLoadChange();

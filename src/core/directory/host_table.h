@@ -64,6 +64,8 @@ class HostTable {
   // A member of the cluster that may have shards that look-ups lack: it has no live record, or its
   // record awaits renewals. The amortized time is in proportion to the hosts that are not accepted.
   std::optional<HostId> FindUnconfirmedHost(absl::FunctionRef<bool(HostId)> accepts_host) const;
+  [[nodiscard]] bool IsUnconfirmed(HostId host) const;
+  [[nodiscard]] const LostHosts& GetLostHosts() const { return lost_hosts_; }
   // Call after a handshake with `host`.
   void HandleIncarnation(HostId host) { unconfirmed_hosts_.insert(host); }
   // A host that had the shard when it fell silent or when its incarnation ended.
@@ -95,7 +97,6 @@ class HostTable {
                           const HostRecord* record);
   // Removes the shards of a live host's `registration` from the records of lost hosts.
   void EraseReplacedShards(const ShardRegistration& registration);
-  [[nodiscard]] bool IsUnconfirmed(HostId host) const;
   void AddListedHosts();
   void ExpireRecords();
   void ExpireTombstone(HostId host, const StoredRecord& stored);

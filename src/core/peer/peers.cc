@@ -447,6 +447,14 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   // An incarnation that answers a fresh nonce after it was replaced is running beside the other.
   const bool has_returned = origin.boot_id == entry.previous_boot_id;
   if (has_returned) ReportDuplicateHost(origin.peer);
+  // An idle daemon may still run at the old address. Its response shows the duplicate id.
+  if (entry.boot_id != 0 && !has_returned && !entry.has_shut_down && !frame.is_from_other_port &&
+      services_.options.membership->Contains(origin.peer) &&
+      (!services_.environment.IsFromConfiguredAddress(origin.peer) ||
+       services_.environment.RefreshAddress(origin.peer))) {
+    transmitter_.SendAlone(origin.peer,
+                           PingFrame{.nonce = services_.random(), .sent_time = services_.now});
+  }
   ++(entry.boot_id == 0 ? services_.metrics.verified_peers : services_.metrics.peer_restarts);
   if (entry.boot_id == 0 && services_.options.joiner_link_mbps) met_peers_.push_back(origin.peer);
   entry.previous_boot_id = std::exchange(entry.boot_id, origin.boot_id);
