@@ -52,6 +52,7 @@ These come from reading the code, and have no test yet.
 - After two daemons overlapped with one id, a successful coflow once logged lost flows at every restart. That has not recurred in 1,300 simulated schedules (U41).
 - `prune` once did not free the holding of a removed lead. It did in 240 simulated combinations; see [erasure-evidence.md](erasure-evidence.md).
 - Dask: after a right merge on the name of an index, a later P2P shuffle turns integer keys into floats (seeds 1126 and 1169 of the chains).
+- Dask: under Python 3.11, a transform after a `set_index` of shuffled rows deadlocks a scheduler that runs in the client's process, on the lock of `cached_property`. It does without coflow too.
 - Dask: `groupby(dropna=False).nunique()` loses the null group, also with P2P.
 - Dask: `.loc[a:b]` raised `KeyError` after an outer merge on an index's name. Planning 60 chained group-bys raised `RecursionError` before the fix of K1981.
 - The gRPC bridge gave four gathers the replies of the next version, when an upgrade followed a pause of the daemon. That was before the fix of K1985.

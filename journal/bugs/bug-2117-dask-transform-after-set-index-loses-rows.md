@@ -1,6 +1,6 @@
 # K2117: After `set_index`, a Dask transform has false divisions, so a join loses rows
 
-Status: open
+Status: fixed
 Severity: wrong answer (regression)
 
 **Found by** the independent, model-run test of the clients, versions and connectors, after the fix of K2114.
@@ -10,4 +10,6 @@ A `shuffle` or `drop_duplicates` before the `set_index` has the same effect. 0.7
 
 **Cause.** Dask samples the quantiles of `set_index` again once its input has been lowered, and gets other divisions. `RestoreDivisions`, from the fix of K2020, keeps those from before the lowering, while the rows return to the new partitions.
 
-**Tests.** Script: `connectors/dask_transform_after_set_index_loses_rows`, also with `--query assign`.
+**Fix.** The transform takes the divisions of its completely lowered input. Making that input a dependency would add a path for each transform of a chain, and Dask visits every path.
+
+**Tests.** `test_transform_has_the_divisions_that_set_index_finally_chooses`. Script: `connectors/dask_transform_after_set_index_loses_rows`, also with `--query assign`.

@@ -1,6 +1,6 @@
 # K2119: A Dask transform fails after `read_parquet`, `repartition` and `set_index`
 
-Status: open
+Status: fixed
 Severity: failed queries (regression)
 
 **Found by** the independent, model-run test of the clients, versions and connectors.
@@ -10,4 +10,6 @@ Severity: failed queries (regression)
 **Cause.** `_has_duplicated_shuffle` lowers the query without simplifying it, probably because the transform's second shuffle has the same `original_partitioning_index` as that of `set_index`. That lowering fixes the repartition as one from eight partitions to six.
 The computation of the quantiles then selects one column, for which Dask fuses the files into fewer than six partitions, and `RepartitionToFewer` fails.
 
-**Tests.** Script: `connectors/dask_transform_of_repartitioned_parquet_fails`.
+**Fix.** The shuffle that returns the rows has a key name of its own.
+
+**Tests.** `test_transform_of_repartitioned_parquet_files_can_be_planned`. Script: `connectors/dask_transform_of_repartitioned_parquet_fails`.

@@ -670,3 +670,51 @@ def test_column_of_a_frame_that_is_combined_with_its_transform(persists: bool) -
         results = [rows.compute() for rows in list_columns(frame[columns], means)]
     for actual, expected in zip(results, list_columns(events[columns], expected_means)):
         pandas.testing.assert_frame_equal(pandas.DataFrame(actual), pandas.DataFrame(expected))
+
+
+@pytest.mark.filterwarnings("ignore:`meta` is not specified")
+@pytest.mark.parametrize("step", ["apply", "persist", "filter", "fillna"])
+@pytest.mark.usefixtures("dask_client")
+def test_frame_keeps_its_order_when_another_is_aligned_with_it_by_label(step: str) -> None:
+    """K2116."""
+
+    def query(frame: Any, persist: Any) -> Any:
+        groups = frame.groupby("key", group_keys=False)
+        if step == "apply":
+            return shift_after(frame.assign(value=groups.value.apply(lambda rows: rows.ffill())))
+        if step == "persist":
+            return shift_after(frame.assign(value=persist(groups.value.ffill())))
+        if step == "filter":
+            return shift_after(frame[persist(groups.value.ffill() > 20)])
+        return shift_after(frame.fillna(persist(groups[["value"]].ffill())))
+
+    events = assign_gaps(create_events()[["key", "value"]])
+    events = events.set_axis(create_events().value.to_numpy())
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.from_pandas(events, 4, sort=False)
+        actual = query(frame, lambda rows: rows.persist()).compute()
+    pandas.testing.assert_frame_equal(actual, query(events, lambda rows: rows))
+
+
+def test_transform_has_the_divisions_that_set_index_finally_chooses() -> None:
+    """K2117. Only the planning runs, which needs no cluster."""
+    ids = numpy.arange(2000)
+    times = numpy.random.default_rng(1).permutation(ids)
+    events = dask.dataframe.from_pandas(
+        pandas.DataFrame({"id": ids, "key": ids % 7, "time": times}), 4
+    )
+    frame = events.shuffle("id", shuffle_method="tasks").set_index("time", shuffle_method="tasks")
+    sums = frame.groupby("key").id.transform("sum", meta=("id", "i8"), shuffle_method="coflow")
+    plan = sums.optimize(fuse=False).expr
+    (source,) = plan.find_operations(coflow.dask._transform.AssignOrigins)
+    assert plan.divisions == source.divisions
+
+
+def test_transform_of_repartitioned_parquet_files_can_be_planned(tmp_path: Any) -> None:
+    """K2119."""
+    events = create_events().assign(**{f"unused{index}": 0 for index in range(5)})
+    dask.dataframe.from_pandas(events, 8).to_parquet(tmp_path)
+    with coflow.dask.configure_shuffles():
+        frame = dask.dataframe.read_parquet(tmp_path).repartition(npartitions=6).set_index("value")
+        sums = frame.groupby("key").group.transform("sum", meta=("group", "int64"))
+        assert sums.optimize().npartitions > 0

@@ -10,24 +10,31 @@ from typing import Any
 
 from dask.dataframe.dask_expr._collection import FrameBase, new_collection
 from dask.dataframe.dask_expr._expr import (
+    AssignAlign,
     Blockwise,
     Expr,
+    FillnaAlign,
+    FilterAlign,
+    MaskAlign,
     MaybeAlignPartitions,
     OpAlignPartitions,
     UFuncAlign,
+    WhereAlign,
 )
 from dask.dataframe.dask_expr._groupby import GroupByApply
 from dask.dataframe.dask_expr._shuffle import RearrangeByColumn
 from dask.task_spec import Alias
 from dask.tokenize import tokenize
 
-from coflow.dask._transform import align_applies, may_return_input_rows
+from coflow.dask._transform import align_applies, may_return_input_rows, restore_rows
 
 Layout = tuple[str, ...]
 
 _LABEL_LAYOUT: Layout = ("labels",)
 # Dask's other combinations shuffle operands with unknown divisions by label themselves.
 _PARTITIONWISE_CLASSES = (OpAlignPartitions, UFuncAlign)
+# Their results have rows of the first operand only, in its order.
+_ROW_KEEPING_CLASSES = (AssignAlign, FillnaAlign, FilterAlign, MaskAlign, WhereAlign)
 
 
 class WithLayout(Expr):
@@ -89,6 +96,8 @@ def _list_layouts(nodes: list[Any]) -> list[Layout]:
             return tuple(node.operand("layout"))
         if layout := _get_apply_layout(node):
             return layout
+        if isinstance(node, _ROW_KEEPING_CLASSES):
+            return find_layout(node.frame)
         is_combination = isinstance(node, MaybeAlignPartitions)
         frames = _list_frames(align_applies(node) if is_combination else node)
         layouts = list(map(find_layout, frames))
@@ -115,6 +124,17 @@ def _shuffle_by_label(combination: Any, layout_by_name: dict[str, Layout]) -> An
         return RequireUniqueLabels(shuffled) if layout_by_name[operand._name] else shuffled
 
     return type(combination)(*map(shuffle_operand, combination.operands))
+
+
+def _keep_order(combination: Any, lower_builtin: Callable[[Any], Any]) -> Any:
+    """Dask shuffles all operands by label, after which a shift would take other rows."""
+    frame = combination.frame
+    (layout,) = _list_layouts([frame])
+    result = lower_builtin(align_applies(combination))
+    if not isinstance(result.frame, RearrangeByColumn) or result.frame._name == frame._name:
+        return result
+    result = restore_rows(result, result.frame.frame)
+    return WithLayout(result, layout) if layout else result
 
 
 def _rebuild_with_layout(futures: Any, layout: Layout, rebuild: Any, *args: Any, **kw: Any) -> Any:
@@ -147,6 +167,8 @@ def register_group_layout(uses_coflow: Callable[[Any], bool]) -> None:
         def lower_combination(combination: Any) -> Any:
             if not is_tracked(combination):
                 return lower_builtin(combination)
+            if isinstance(combination, _ROW_KEEPING_CLASSES):
+                return _keep_order(combination, lower_builtin)
             combination = align_applies(combination)
             frames = _list_frames(combination)
             layouts = _list_layouts(frames)

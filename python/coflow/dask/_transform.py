@@ -15,11 +15,13 @@ from dask.dataframe.core import apply_and_enforce
 from dask.dataframe.dask_expr._expr import (
     Blockwise,
     Expr,
+    Filter,
     MaybeAlignPartitions,
     Partitions,
 )
 from dask.dataframe.dask_expr._groupby import GroupByApply, GroupByShift, GroupByTransform
-from dask.dataframe.dask_expr._shuffle import Shuffle
+from dask.dataframe.dask_expr._shuffle import BaseSetIndexSortValues, RearrangeByColumn, Shuffle
+from dask.dataframe.dask_expr._util import LRU
 from dask.task_spec import Alias, Task, TaskRef
 from dask.tokenize import tokenize
 
@@ -29,6 +31,8 @@ _NO_ORIGIN = -1
 _ORIGIN_COLUMN = "_coflow_origin"
 _OUTPUT_COLUMN = "_partitions"
 _PARTITIONWISE_CLASSES = (Blockwise, MaybeAlignPartitions)
+# Without it, each transform of a chain would double the time of the lowering.
+_final_divisions_by_name = LRU(256)
 
 
 class AssignOrigins(Blockwise):
@@ -181,6 +185,44 @@ class RestoreDivisions(Expr):
         return RestoreDivisions(Partitions(self.frame, parent.partitions), parent.divisions)
 
 
+class AssignOutputs(Blockwise):
+    _parameters = ["frame", "origins"]
+
+    @staticmethod
+    def operation(frame: Any, origins: Any) -> Any:
+        return _assign_outputs(frame, origins.to_numpy())
+
+
+def _return_rows(rows: Any, partition_count: int, method: str | None) -> Any:
+    """The key's name keeps the shuffle from counting as a duplicate of that of a `set_index`."""
+    return Shuffle(
+        rows,
+        _OUTPUT_COLUMN,
+        partition_count,
+        method=method,
+        original_partitioning_index=_ORIGIN_COLUMN,
+    )
+
+
+def restore_rows(result: Any, frame: Any) -> Any:
+    """Returns the rows of `result`, an operation on `frame` shuffled by label, to their origins."""
+    origins = RearrangeByColumn(
+        AssignOrigins(frame)[[_ORIGIN_COLUMN]], None, result.npartitions, index_shuffle=True
+    )[_ORIGIN_COLUMN]
+    origins = Filter(origins, result.predicate) if isinstance(result, Filter) else origins
+    rows = _return_rows(AssignOutputs(result, origins), result.npartitions, None)
+    return RestoreOrder(rows[rows.columns[:-1]], result._meta)
+
+
+def _find_final_divisions(frame: Any) -> Any:
+    """`set_index` samples its quantiles again once its input has been lowered."""
+    if not any(True for _ in frame.find_operations(BaseSetIndexSortValues)):
+        return frame.divisions
+    if frame._name not in _final_divisions_by_name:
+        _final_divisions_by_name[frame._name] = frame.lower_completely().divisions
+    return _final_divisions_by_name[frame._name]
+
+
 def keeps_rows(group_by: Any) -> bool:
     """A median is a subclass of a shift, and a shift by `freq` changes the index."""
     is_shift = type(group_by) is GroupByShift and group_by.operand("kwargs").get("freq") is None
@@ -263,8 +305,9 @@ def register_transform(uses_coflow: Callable[[Any], bool]) -> None:
         if is_apply:
             rows = AssignMissingOrigins(rows)
         if with_origins.need_to_shuffle:
-            rows = Shuffle(rows, _OUTPUT_COLUMN, frame.npartitions, method=group_by.shuffle_method)
-        return RestoreDivisions(RestoreOrder(rows[rows.columns[:-1]], meta), group_by.divisions)
+            rows = _return_rows(rows, frame.npartitions, group_by.shuffle_method)
+        divisions = _find_final_divisions(frame) if group_by.known_divisions else group_by.divisions
+        return RestoreDivisions(RestoreOrder(rows[rows.columns[:-1]], meta), divisions)
 
     GroupByApply._lower = lower_group_by
     GroupByApply._divisions = lambda group_by: (
