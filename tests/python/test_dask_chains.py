@@ -553,8 +553,8 @@ def test_apply_is_aligned_with_its_input_after_another_step(step: str) -> None:
     }[step]
 
     def list_results(frame: Any, run_step: Any, **options: Any) -> list[Any]:
-        def apply(key: str) -> Any:
-            groups = frame.groupby(key, group_keys=False).value
+        def apply(key: str, rows: Any = frame) -> Any:
+            groups = rows.groupby(key, group_keys=False).value
             return run_step(groups.apply(sum_in_value_order, **options))
 
         sums = apply("key")
@@ -563,6 +563,7 @@ def test_apply_is_aligned_with_its_input_after_another_step(step: str) -> None:
             sums * 2 - frame.value + sums,
             run_step(frame.value - sums) - frame.value,
             sums - apply("group"),
+            sums - apply("key", frame.assign(key=frame.group)),
             numpy.maximum(frame.value, sums),
             frame.assign(sums=sums).sums - sums,
         ]
@@ -584,6 +585,9 @@ def test_persisted_apply_with_repeated_labels_combines_only_with_its_own_rows() 
         groups = frame.groupby("key", group_keys=False).value
         sums = groups.apply(pandas.Series.cumsum, meta=("value", "int64")).persist()
         assert (sums - (sums * 1).persist()).compute().tolist() == [0] * ROW_COUNT
+        other_groups = frame.groupby("key", group_keys=False).group
+        others = other_groups.apply(pandas.Series.cumsum, meta=("value", "int64")).persist()
+        assert (sums - others).count().compute() == ROW_COUNT
         with pytest.raises(ValueError, match="duplicate index labels"):
             (frame.value - sums).compute()
 

@@ -69,8 +69,16 @@ class RequireUniqueLabels(Blockwise):
 
 
 def _get_apply_layout(node: Any) -> Layout:
-    moves_rows = may_return_input_rows(node) and node.npartitions > 1 and node.need_to_shuffle
-    return (tokenize(node.by, node.npartitions),) if moves_rows else ()
+    if not may_return_input_rows(node) or node.npartitions == 1 or not node.need_to_shuffle:
+        return ()
+    # Once simplified, a key's expression is the same for all projections of the frame.
+    keys = (
+        node.frame[key]
+        if not isinstance(key, Expr) and node.frame.ndim == 2 and key in node.frame.columns
+        else key
+        for key in node.by
+    )
+    return (tokenize([key.simplify()._name if isinstance(key, Expr) else key for key in keys]),)
 
 
 def _list_frames(node: Any) -> list[Any]:
