@@ -588,6 +588,8 @@ def test_persisted_apply_with_repeated_labels_combines_only_with_its_own_rows() 
         other_groups = frame.groupby("key", group_keys=False).group
         others = other_groups.apply(pandas.Series.cumsum, meta=("value", "int64")).persist()
         assert (sums - others).count().compute() == ROW_COUNT
+        maxima = groups.apply(pandas.Series.max, meta=("value", "int64")).persist()
+        assert (frame.key.map(maxima, meta=("value", "i8")) - frame.value).min().compute() == 0
         with pytest.raises(ValueError, match="duplicate index labels"):
             (frame.value - sums).compute()
 

@@ -15,6 +15,8 @@ from dask.dataframe.dask_expr._expr import (
     Expr,
     FillnaAlign,
     FilterAlign,
+    Map,
+    MapAlign,
     MaskAlign,
     MaybeAlignPartitions,
     OpAlignPartitions,
@@ -104,7 +106,7 @@ def _list_layouts(nodes: list[Any]) -> list[Layout]:
             return tuple(node.operand("layout"))
         if layout := _get_apply_layout(node):
             return layout
-        if isinstance(node, _ROW_KEEPING_CLASSES):
+        if isinstance(node, (*_ROW_KEEPING_CLASSES, Map, MapAlign)):
             return find_layout(node.frame)
         is_combination = isinstance(node, MaybeAlignPartitions)
         frames = _list_frames(align_applies(node) if is_combination else node)
