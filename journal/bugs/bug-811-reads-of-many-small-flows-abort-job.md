@@ -1,7 +1,8 @@
 # K811: A job that keeps `Read`s of many tiny flows is aborted at its memory limit
 
-Status: fixed
+Status: partly fixed
 Severity: crash
+Remaining: The library can abort a job that keeps allocating at its `RLIMIT_DATA` or `RLIMIT_AS`.
 
 **Found by** the independent, model-run test of the fixes to the clients.
 
@@ -31,8 +32,14 @@ thread-local data". There were four more causes.
 With the script's workload (real processes, a loaded machine, both builds at once for 200 s), 99 of 1,307 jobs of 0.6.0 failed, and 0 of 1,168 with the fix.
 The four changes were not measured separately.
 
-**Cost.** A process with a client has one more thread. In Python, a `Read` needs 2 MiB to spare. The library still ends a job whose own allocations have left no memory for a request's bookkeeping.
+**Bookkeeping.** A job whose own allocations had reached the limit was still aborted by the next reply, because the client cannot undo a half-finished step. The library now keeps 4 MiB in reserve.
+A `std::new_handler` frees it when an allocation fails on a client's thread or during a submission, and the next request restores it. A reserve from `mmap` failed 7 of 10 runs of the test, because the job's freed memory stayed in `malloc`'s heap.
+
+**What remains.** A thread of the job can take the freed reserve first, and a client can need more than it. An embedded node's other threads do not use it. A private heap would end that, but the C++ API
+passes strings and functions that the job's own `operator delete` frees.
+
+**Cost.** A process with a client has one more thread, and 4 MiB less of those limits. Its own `std::new_handler` runs after the library's, or replaces it if it is set later. In Python, a `Read` needs 2 MiB to spare.
 
 **Tests.** `test_reads_continue_after_a_refusal` and `test_retained_lists_of_missing_flows_reach_the_limit` fail without the fix, as does
 `test_read_needs_no_memory_for_a_thread_stack`. Scripts: `clients/reads_of_many_small_flows_abort_job` and
-`clients/mixed_concurrent_reads_abort_job`.
+`clients/mixed_concurrent_reads_abort_job`. `CApi.SurvivesAnExhaustedHeap` fails without the reserve, and `clients/exhausted_heap_aborts_job` shows what remains.

@@ -5,6 +5,7 @@
 
 #include "base/available_memory.h"
 #include "base/background.h"
+#include "base/heap_reserve.h"
 #include "base/options.h"
 #include "client/admin_client.h"
 #include "ipc/registration_locks.h"
@@ -241,6 +242,8 @@ void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_t
 void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler,
                                 bool needs_notice, bool can_wait) {
   if (dispatcher_->IsInherited()) return;
+  RestoreHeapReserve();
+  const HeapReserveScope heap_reserve;
   const auto self = shared_from_this();  // `handler` may destroy the client before this returns.
   const Time now = Clock::now();
   const auto standby_timer =

@@ -7,6 +7,7 @@
 
 #include "base/available_memory.h"
 #include "base/descriptor_limit.h"
+#include "base/heap_reserve.h"
 #include "base/signal_mask.h"
 #include "coflow/client.h"
 
@@ -213,6 +214,7 @@ void EventLoop::StartLoopThread(bool is_spare) {
   threads_.emplace_back([dispatcher = dispatcher_, is_spare] {
     pthread_setname_np(pthread_self(), "coflow-client");
     AllocateExceptionState();
+    const HeapReserveScope heap_reserve;
     dispatcher->Run(is_spare);
   });
 }
@@ -241,6 +243,7 @@ void EventLoop::StartThreads() {
   for (size_t index = 0; index < dispatcher_->GetNotifier().GetStandbyCount(); ++index) {
     threads_.emplace_back([dispatcher = dispatcher_, index] {
       pthread_setname_np(pthread_self(), "coflow-standby");
+      const HeapReserveScope heap_reserve;
       dispatcher->GetNotifier().RunStandby(index);
     });
   }
@@ -256,6 +259,7 @@ EventLoop::~EventLoop() {
 
 Result<std::shared_ptr<EventLoop>> CreateEventLoop() try {
   ReserveStandardDescriptors();
+  RestoreHeapReserve();
   auto dispatcher = EventDispatcher::Create();
   if (!dispatcher) return tl::unexpected(dispatcher.error());
   std::shared_ptr<EventLoop> loop(new EventLoop(std::move(*dispatcher)), [](EventLoop* released) {
