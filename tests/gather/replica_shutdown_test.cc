@@ -53,6 +53,22 @@ TEST_F(ReplicaShutdownTest, LeadSkipsTheReplicaUntilItRestarts) {
             2);
 }
 
+// K2140. The held shards of host 1 move to hosts 2 and 3 in turn, and then share frames.
+TEST_F(ReplicaShutdownTest, HeldShardsThatMoveReachAllTheirNewHosts) {
+  Start({.host_count = 4, .fabric = {.link_mbps = 1000}});
+  reply_size = 1000;
+  GatherRequest request{.timeout = 5s};
+  std::mt19937 random(1);
+  for (int index = 0; index < 441; ++index)
+    request.shards.push_back({1, static_cast<HostId>(2 + random() % 2)});
+  for (int count = 0; count < 4; ++count) ExpectComplete(Launch(request));
+  const uint64_t retry_count = GetLeadMetrics().requests_retried;
+  Observation& seen = Launch(request);
+  ShutDownHost(1);
+  ExpectComplete(seen);
+  EXPECT_EQ(GetLeadMetrics().requests_retried, retry_count);
+}
+
 TEST_F(ReplicaShutdownTest, LeadThatStartsAfterTheExitSkipsTheReplicaUntilItRestarts) {
   StartShards(2, 2);
   ShutDownHost(0);

@@ -74,6 +74,13 @@ size_t RequestWriter::CountGroup(std::span<const CallTarget> targets, size_t gro
          targets[count].host == targets[count - 1].host) {
     ++count;
   }
+  // Both sides take a frame that starts and ends with one host as that host's alone. The order by
+  // host does not ensure that once held shards have moved.
+  const auto is_first_host = [&](const CallTarget& target) {
+    return target.host == targets.front().host;
+  };
+  if (std::ranges::all_of(targets.first(count), is_first_host)) return count;
+  while (is_first_host(targets[count - 1])) --count;
   return count;
 }
 
