@@ -173,6 +173,9 @@ void ServiceRunner::CancelCalls(uint64_t call_id) {
   };
   std::unique_lock lock(mutex_);
   if (call_id == kAllCalls) {
+    // A search of the queue for each call would take quadratic time.
+    for (const Time now = Clock::now(); !queue_.IsEmpty();)
+      dequeued_calls.emplace_back(queue_.Pop())->start_time = now;
     for (const auto& [id, call] : unanswered_calls_) cancel(*call);
   } else if (const auto call = unanswered_calls_.find(call_id); call != unanswered_calls_.end()) {
     cancel(*call->second);
