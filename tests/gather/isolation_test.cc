@@ -51,6 +51,45 @@ TEST_F(GatherIsolationTest, OtherUserDoesNotWaitForASlot) {
   for (int count = 0; count < 20; ++count) EXPECT_LT(MeasureRequestDelay(60s), 10ms);
 }
 
+// K2142. A tenth of the other service's calls are slow on every replica, so its hedges lose.
+TEST_F(GatherIsolationTest, LosingHedgesOfAnotherServiceTakeNoTokens) {
+  Start({.host_count = 41, .fabric = {.link_mbps = 10'000}});
+  for (HostId host = 1; host <= 40; ++host) {
+    SimulatedHost& server = cluster->GetHost(host);
+    server.Submit(ServeRequest{"other", {.concurrency = 1000}}, [&](const NodeReply& reply) {
+      const auto* call = std::get_if<ServiceCall>(&reply);
+      if (call == nullptr) return;
+      const Duration delay = (call->coflow_id + call->shard_index) % 10 == 0 ? 60ms : 1ms;
+      const PayloadRef payload = MakeReply(*call);
+      const AnswerRequest answer{call->call_id, server.GetLocalTime(),
+                                 ComputePayloadChecksum(payload), payload,
+                                 server.GetLocalTime() + delay};
+      cluster->GetQueue().Schedule(cluster->GetTime() + delay,
+                                   [&server, answer] { server.Submit(answer, nullptr); });
+    });
+  }
+  // In every fourth gather, the first replica of one shard stalls.
+  std::set<CoflowId> stalled_ids;
+  handler = [&](HostId /*host*/, const ServiceCall& call) {
+    const bool stalls = call.coflow_id % 4 == 3 && call.shard_index == call.coflow_id / 4 % 20 &&
+                        stalled_ids.insert(call.coflow_id).second;
+    return Answer{MakeReply(call), stalls ? 1s : 1ms};
+  };
+  std::vector<Observation*> observations;
+  for (CoflowId id = 0; id < 600; ++id) {
+    Launch({.service = "other", .id = id, .timeout = 100ms, .shards = MakeShards(20, 2)});
+    if (id % 5 == 0)
+      observations.push_back(
+          &Launch({.id = id / 5, .timeout = 100ms, .shards = MakeShards(20, 2)}));
+    cluster->RunFor(10ms);
+  }
+  EXPECT_EQ(std::ranges::count_if(observations,
+                                  [&](Observation* seen) {
+                                    return Finish(*seen).updates.back().status != Status::kComplete;
+                                  }),
+            0);
+}
+
 TEST_F(GatherIsolationTest, UnsentRepliesLeaveRoomForAnotherUser) {
   StartPublicService({.host_count = 3, .node = {.memory_quota_bytes = 8 << 20}});
   reply_size = 260'000;

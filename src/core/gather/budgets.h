@@ -46,8 +46,8 @@ class RetryBudget {
   double token_count_ = kCapacity / 2;
 };
 
-// For requests to a second replica while the first may still answer. First requests fill it, so
-// hedging adds a bounded share of load in an overload.
+// For requests to a second replica while the first may still answer. The first requests of one
+// service fill it, so hedging adds a bounded share of load in an overload.
 //
 // A call can be late because it is expensive, or because the lead itself is slow. A hedge then only
 // adds load, and loses. So the budget fills slowly while few hedges win.

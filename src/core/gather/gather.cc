@@ -97,7 +97,7 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
   writer_.SetCost(cost_.Get());
   writer_.SetDelays(resources.model.delays, ack_delay_);
   resources.model.retry_budget.AddRequests(table_.GetSize());
-  resources.model.hedge_budget.AddRequests(table_.GetSize());
+  history_->GetHedgeBudget().AddRequests(table_.GetSize());
   history_->GetFailoverBudget().AddRequests(table_.GetSize());
   // The lead decides before the client library's timer would.
   const Duration delay = std::min(

@@ -62,7 +62,7 @@ Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
 std::shared_ptr<ServiceHistory> GatherLead::GetHistory(ServiceNameView name) {
   if (const auto found = histories_.find(name); found != histories_.end()) return found->second;
   if (histories_.size() >= kMaxServiceHistoryCount) histories_.clear();
-  return histories_[ServiceName(name)] = std::make_shared<ServiceHistory>();
+  return histories_[ServiceName(name)] = std::make_shared<ServiceHistory>(services_.options.gather);
 }
 
 // The time before a client's first gather reached this node was spent in no queue: the client was

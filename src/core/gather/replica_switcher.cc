@@ -25,7 +25,7 @@ bool ReplicaSwitcher::IsOverloaded() const {
 bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
   if (shard.is_hedged || shard.crashed_replicas != 0 || IsOverloaded() ||
       !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
-      !model_.hedge_budget.TryTakeToken(is_urgent)) {
+      !history_.GetHedgeBudget().TryTakeToken(is_urgent)) {
     return false;
   }
   shard.is_hedged = true;
@@ -152,7 +152,7 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, const CallProgressF
 void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
   history_.GetFailoverBudget().RecordReply();
   if (std::has_single_bit(shard.chosen_replicas)) return;
-  if (host == shard.hedge_host) model_.hedge_budget.RecordWin();
+  if (host == shard.hedge_host) history_.GetHedgeBudget().RecordWin();
   const bool has_overtaken =
       host != shard.first_host && services_.now - shard.first_start_time >
                                       2 * shard.handler_time + model_.delays.GetOutlierDelay();

@@ -14,8 +14,7 @@ struct ResponseModel {
         delays(ports.GetTransmitter().GetRtt()),
         prober(ports.GetServices(), ports.GetPeers(), outliers, delays),
         selector(ports.GetServices(), ports.GetPeers(), outliers, prober),
-        resolver(ports.GetServices(), directory, selector),
-        hedge_budget(ports.GetServices().options.gather) {}
+        resolver(ports.GetServices(), directory, selector) {}
 
   OutlierTable& outliers;
   DelayModel delays;
@@ -23,7 +22,6 @@ struct ResponseModel {
   ReplicaSelector selector;
   ShardResolver resolver;
   RetryBudget retry_budget;
-  HedgeBudget hedge_budget;
   CheckPacer check_pacer;
 };
 

@@ -61,6 +61,8 @@ struct GatherSummary {
 
 class ServiceHistory {
  public:
+  explicit ServiceHistory(const GatherParameters& parameters) : hedge_budget_(parameters) {}
+
   void AddGather(const GatherSummary& summary);
 
   // Of each gather's mean reply size.
@@ -78,6 +80,7 @@ class ServiceHistory {
   QueueTimeAverage& GetQueueTime() { return queue_time_; }
   FailoverBudget& GetFailoverBudget() { return failover_budget_; }
   SiblingHistory& GetSiblingHistory() { return sibling_history_; }
+  HedgeBudget& GetHedgeBudget() { return hedge_budget_; }
   // Before this time, its calls have SharedTree::forbids_partial_version.
   [[nodiscard]] Time GetPartialVersionTime() const { return partial_version_time_; }
   void SetPartialVersionTime(Time time) { partial_version_time_ = time; }
@@ -87,6 +90,7 @@ class ServiceHistory {
   SiblingHistory sibling_history_;
   QueueTimeAverage queue_time_;
   FailoverBudget failover_budget_;
+  HedgeBudget hedge_budget_;
   LatencyEstimator handler_time_;
   LatencyEstimator arrival_delay_;
   std::optional<Duration> tail_handler_time_;
