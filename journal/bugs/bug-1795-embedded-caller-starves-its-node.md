@@ -1,6 +1,6 @@
 # K1795: A busy caller stops its embedded node from reading datagrams
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run check of a mixed load.
@@ -9,6 +9,6 @@ Severity: hang
 
 **Cause** The embedded node handles all local requests before it reads its socket again.
 
-**What remains** Give local requests a time slice. No fix has been tried.
+**Fix** The job's requests get the time slice and the `ReadPacer` of a client of the socket. The gathers that wait meanwhile are in the client's [queue](../client-overload.md).
 
-**Tests** `tests/reproductions/stress/embedded_caller_starves_its_node.py`, which is expected to fail.
+**Tests** `EmbeddedTest.HandlesRepliesDuringABurstOfItsJobsGathers`, and `tests/reproductions/stress/embedded_caller_starves_its_node.py`.

@@ -1,6 +1,6 @@
 # K1804: A job that outruns its client's thread completes no gather
 
-Status: open
+Status: fixed
 Severity: hang
 
 **Found by** the independent, model-run test of the data path.
@@ -9,6 +9,10 @@ Severity: hang
 
 **Cause** The client's queue has no limit in time, and expired gathers are still sent.
 
-**What remains** Refuse a gather once the queue is too old for it. No fix has been tried.
+**Fix** A client gives its node at most 256 gathers that the node has not read. The others wait in the client's `GatherQueue`, which refuses those that would wait for half of
+their timeout, and then keeps the wait at a sixteenth. See [a job above its capacity](../client-overload.md).
 
-**Tests** `tests/reproductions/gather/submitters_outrun_client_thread.py`, which is expected to fail.
+**Cost** Those refusals reach no metric of the node. While the client's thread is over 512 gathers behind, `GatherAsync` takes 0.2 ms longer. A gather that has waited shows that time as `callback_delay`, and a timeout
+that is that much shorter in `coflow explain`.
+
+**Tests** `GatherQueueTest`, `ClientTest.GathersThatTheDaemonHasNoRoomForAreNeverSent`, `tests/reproductions/gather/submitters_outrun_client_thread.py` and `stress/one_job_exceeds_its_capacity.py`.

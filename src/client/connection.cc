@@ -1,6 +1,7 @@
 #include "client/connection.h"
 
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/available_memory.h"
@@ -33,6 +34,20 @@ constexpr uint64_t kBatchBytes = 128 << 10;
 constexpr Duration kMinAcceptMargin = std::chrono::milliseconds(1);
 // A client that runs one gather and exits would not gain from a channel.
 constexpr uint64_t kMinChannelProgressCount = 16;
+// Even a refusal needs the loop's thread. So a gather slows its submitter past this many new ones
+// in one cycle of that thread, or this many undelivered refusals. An iteration delivers a slice of
+// those.
+constexpr uint64_t kMaxNewGatherCount = 512;
+constexpr size_t kRefusalSliceCount = 8;
+// While this many bytes of replies wait in the socket, a cycle sends only this many queued gathers.
+constexpr int kMinReplyBacklogBytes = 128 << 10;
+constexpr size_t kMaxGatherCountInBacklog = 16;
+// The kernel reports a write as read only once all of it is.
+constexpr size_t kGathersPerWrite = GatherQueue::kWindowSize / 4;
+
+GatherProgress MakeGatherRefusal() {
+  return {.update = GatherUpdate{.status = Status::kMissed, .miss_reason = MissReason::kRefused}};
+}
 
 Error MakeClosedError() { return {ErrorCode::kUnavailable, "the client was destroyed"}; }
 
@@ -200,15 +215,41 @@ uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler, b
     return 0;
   }
   const uint64_t request_id = AllocateRequestId(request);
-  auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
+  auto* gather = std::get_if<GatherRequest>(&request);
+  if (gather != nullptr && !EventDispatcher::IsInCallback() &&
+      (++new_gather_count_ > kMaxNewGatherCount || refusal_count_ > kMaxNewGatherCount)) {
+    std::this_thread::sleep_for(kCapacityPollInterval);
+  }
+  Result<> accepted = ipc::ValidateRequest(request);
+  if (accepted && gather != nullptr && gather_queue_.ShouldRefuse(*gather)) {
+    RefuseGather(request, std::move(handler), needs_notice);
+    return request_id;
+  }
+  if (accepted) accepted = ReserveCapacity(request);
   if (accepted) {
-    auto* gather = std::get_if<GatherRequest>(&request);
     if (gather != nullptr && !local_node_) ended_gather_bytes_.TrackGather(*gather, handler);
     Transmit(request_id, std::move(request), std::move(handler), needs_notice);
   } else {
     Reject(std::move(handler), std::move(accepted.error()));
   }
   return request_id;
+}
+
+void DaemonConnection::RefuseGather(const ClientRequest& request, ReplyHandler handler,
+                                    bool needs_notice) {
+  const auto self = shared_from_this();  // `handler` may destroy the client before this returns.
+  const auto standby_timer = PrepareNotice(
+      Clock::now(), request, needs_notice ? notice_mode_.load() : NoticeMode::kNone, handler);
+  submissions_.Push(
+      {.request = tl::unexpected(Error{}), .handler = std::move(handler), .is_refused = true});
+  dispatcher_->GetNotifier().StartTimer(*standby_timer);
+  ScheduleDelivery();
+}
+
+size_t DaemonConnection::CountGatherRoom(size_t count) {
+  constexpr size_t kWindowSize = GatherQueue::kWindowSize;
+  if (local_node_) return kWindowSize - std::min(local_node_->GetQueuedGatherCount(), kWindowSize);
+  return unread_gathers_.CountRoom(writer_, writer_socket_->Get(), count);
 }
 
 std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now,
@@ -249,7 +290,9 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   const auto standby_timer =
       PrepareNotice(now, request, needs_notice ? notice_mode_.load() : NoticeMode::kNone, handler);
   const bool is_local = local_node_ && IsGatherMessage(request);
-  const bool has_writer = !is_local && TryAcquireWriter();
+  const bool is_gather = std::holds_alternative<GatherRequest>(request);
+  const bool must_queue = is_gather && !gather_queue_.CanBypass();
+  const bool has_writer = !is_local && !must_queue && TryAcquireWriter();
   // The session must see a StopRequest or a RetireRequest, and decides whether the node needs it.
   // It also orders the Reads and Releases of a coflow; see release_queue.h.
   bool may_be_deferred = false;
@@ -269,7 +312,9 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
                          !bulk_sends_.ShouldQueue(now, request) &&
                          !std::holds_alternative<StopRequest>(request) &&
                          !std::holds_alternative<RetireRequest>(request) && !may_be_deferred &&
-                         (supports_shard_ids_ || !NeedsShardIdSupport(request));
+                         (supports_shard_ids_ || !NeedsShardIdSupport(request)) &&
+                         (!is_gather || (!must_queue && CountGatherRoom(1) > 0));
+  if (is_gather) gather_queue_.RecordSubmission(now);
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
   if (is_direct && has_writer) WriteRequest(request_id, request);
   if (is_direct && is_local) {
@@ -279,7 +324,11 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
     submissions_.Push({now, std::move(request), std::move(handler), request_id, is_direct});
   }
   // The at_risk timers start before the write, which wakes the daemon and can preempt this thread.
-  if (standby_timer) StartNoticeTimers(*standby_timer);
+  if (standby_timer && must_queue) {
+    dispatcher_->GetNotifier().StartTimer(*standby_timer);  // The loop's thread is already busy.
+  } else if (standby_timer) {
+    StartNoticeTimers(*standby_timer);
+  }
   if (!is_direct) ScheduleDelivery();
   if (is_direct && is_local) local_node_->Flush();
   if (is_direct && has_writer && !is_write_blocked_) {
@@ -369,11 +418,14 @@ void DaemonConnection::ReleaseWriter() {
 }
 
 void DaemonConnection::WriteRequest(uint64_t request_id, const ClientRequest& request) {
-  const Duration offset = node_clock_offset_;
-  if (offset == Duration::zero()) return ipc::WriteRequest(writer_, request_id, request);
-  ClientRequest shifted_request = request;
-  ipc::ShiftTimes(shifted_request, offset);
-  ipc::WriteRequest(writer_, request_id, shifted_request);
+  if (const Duration offset = node_clock_offset_; offset == Duration::zero()) {
+    ipc::WriteRequest(writer_, request_id, request);
+  } else {
+    ClientRequest shifted_request = request;
+    ipc::ShiftTimes(shifted_request, offset);
+    ipc::WriteRequest(writer_, request_id, shifted_request);
+  }
+  if (std::holds_alternative<GatherRequest>(request)) unread_gathers_.RecordGather(writer_);
 }
 
 void DaemonConnection::FlushWriter() {
@@ -383,22 +435,37 @@ void DaemonConnection::FlushWriter() {
 }
 
 void DaemonConnection::ScheduleDelivery() {
-  if (!is_delivery_scheduled_.exchange(true)) PostDelivery();
+  if (!is_delivery_scheduled_.exchange(true)) PostDelivery(/*is_scheduled=*/true);
 }
 
-void DaemonConnection::PostDelivery() {
-  dispatcher_->Post([self = shared_from_this()] {
-    self->is_delivery_scheduled_ = false;
+// If every task cleared the flag, each would have a successor under load, and their number would
+// never fall. The loop reads its sockets only between two generations of them.
+void DaemonConnection::PostDelivery(bool is_scheduled) {
+  dispatcher_->Post([self = shared_from_this(), is_scheduled] {
+    if (is_scheduled) self->is_delivery_scheduled_ = false;
     self->AcceptSubmissions();
     if (self->is_write_needed_) self->WriteBacklog();
+    self->EnqueueRefusals(std::max(self->refused_handlers_.GetSize(), kMaxNewGatherCount) /
+                          kRefusalSliceCount);
     self->DeliverReplies();
   });
+}
+
+void DaemonConnection::EnqueueRefusals(size_t max_count) {
+  for (; max_count > 0 && !refused_handlers_.IsEmpty(); --max_count)
+    session_.EnqueueDelivery(refused_handlers_.Pop(), MakeGatherRefusal());
+  refusal_count_.store(refused_handlers_.GetSize(), std::memory_order_relaxed);
+  if (!refused_handlers_.IsEmpty()) ScheduleDelivery();
 }
 
 void DaemonConnection::AcceptSubmissions() {
   session_.SetTimerLateness(dispatcher_->GetNotifier().GetTimerLateness());
   submissions_.Drain([this](Submission& submission) {
-    auto& [time, request, handler, request_id, was_sent] = submission;
+    auto& [time, request, handler, request_id, was_sent, is_refused] = submission;
+    if (is_refused) {
+      refused_handlers_.Push(std::move(handler));
+      return;
+    }
     if (is_closed_ && !handler) return;
     if (!request || is_closed_) {
       return session_.EnqueueDelivery(std::move(handler),
@@ -406,6 +473,7 @@ void DaemonConnection::AcceptSubmissions() {
     }
     const uint64_t estimated_bytes = was_sent ? 0 : EstimateBufferedBytes(*request);
     if (handler) ++accepted_count_;
+    const bool is_gather = std::holds_alternative<GatherRequest>(*request);
     was_submission_sent_ = was_sent;
     if (std::holds_alternative<StopRequest>(*request)) {
       session_.Stop(time, request_id);
@@ -413,6 +481,7 @@ void DaemonConnection::AcceptSubmissions() {
       session_.Submit(time, request_id, std::move(*request), std::move(handler), was_sent);
     }
     was_submission_sent_ = false;
+    if (is_gather) gather_queue_.RecordAcceptance();
     backlog_bytes_ -= estimated_bytes;
   });
 }
@@ -421,6 +490,16 @@ void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& req
   // A Read whose reply has arrived is not repeated.
   if (was_submission_sent_ || reads_.contains(request_id) || verifying_ids_.contains(request_id))
     return;
+  if (const auto* gather = std::get_if<GatherRequest>(&request)) {
+    const Time now = Clock::now();
+    if (now >= gather->deadline || !gather_queue_.TryTakeRoom()) {
+      // The wait for a restart is no sign of an overload.
+      const Time queue_time = std::max(gather->deadline - gather->timeout, connect_time_);
+      is_write_needed_ = true;
+      return gather_queue_.AddEntry(now, {request_id, queue_time, request});
+    }
+  }
+  if (std::holds_alternative<StopRequest>(request) && gather_queue_.RemoveEntry(request_id)) return;
   const bool is_gather_message = IsGatherMessage(request);
   if (is_gather_message && local_node_) {
     local_node_->Enqueue(request_id, request);
@@ -448,16 +527,42 @@ void DaemonConnection::WriteBacklog() {
     const ClientRequest* unfinished = request ? &*request : session_.FindRequest(request_id);
     if (unfinished != nullptr) WriteRequest(request_id, *unfinished);
   }
+  if (!gather_queue_.IsEmpty()) SendQueuedGathers();
   FlushWriter();
   if (bulk_sends_.IsActive()) WriteBulkBurst();
   SetWriteInterest(is_write_blocked_ && !writer_.IsAtDescriptorLimit());
   if (writer_.IsAtDescriptorLimit()) {
-    write_retry_time_ = Clock::now() + ipc::kDescriptorRetryDelay;
+    write_retry_time_ = std::min(write_retry_time_, Clock::now() + ipc::kDescriptorRetryDelay);
     UpdateTimer();
   }
   buffered_bytes_ = writer_.GetBufferedBytes();  // Before the backlog stops counting these bytes.
   ClearBacklog();
   ReleaseWriter();
+}
+
+void DaemonConnection::SendQueuedGathers() {
+  const Time now = Clock::now();
+  size_t max_count = GatherQueue::kWindowSize;
+  if (int reply_bytes = 0; !local_node_ && ioctl(socket_->Get(), FIONREAD, &reply_bytes) == 0 &&
+                           reply_bytes >= kMinReplyBacklogBytes) {
+    max_count = kMaxGatherCountInBacklog;
+  }
+  GatherQueue::Batch batch =
+      gather_queue_.TakeBatch(now, CountGatherRoom(GatherQueue::kWindowSize), max_count);
+  for (size_t count = 0; GatherQueue::Entry & entry : batch.due_entries) {
+    if (local_node_) {
+      local_node_->Enqueue(entry.request_id, std::move(entry.request));
+      continue;
+    }
+    WriteRequest(entry.request_id, entry.request);
+    if (++count % kGathersPerWrite == 0) FlushWriter();
+  }
+  if (local_node_ && !batch.due_entries.empty()) local_node_->Flush();
+  for (const uint64_t request_id : batch.refused_ids)
+    session_.HandleReply(now, request_id, MakeGatherRefusal());
+  if (!batch.refused_ids.empty()) ScheduleDelivery();
+  write_retry_time_ = std::min(write_retry_time_, gather_queue_.ComputeRetryTime(now));
+  UpdateTimer();
 }
 
 void DaemonConnection::WriteBulkBurst() {
@@ -499,6 +604,7 @@ bool DaemonConnection::ResetWriter() {
   if (!TryAcquireWriter()) return false;
   AcceptSubmissions();  // While disconnected, so that the session sends them again.
   writer_ = {};
+  unread_gathers_ = {};
   writer_.SetRetainedCapacity(kRetainedWriterBytes);
   writer_socket_ = socket_;
   is_write_blocked_ = is_write_needed_ = false;
@@ -530,6 +636,7 @@ void DaemonConnection::DetachSocket() {
   absl::erase_if(reads_, [&](const auto& entry) { return is_closed_ || !entry.second.reply; });
   ClearBacklog();
   bulk_sends_.Clear();
+  gather_queue_.Clear();
   ResetWriter();
   const Duration increment =
       session_.IsNodeRestarting() ? kRestartDelayIncrement : reconnect_delay_;
@@ -656,7 +763,8 @@ void DaemonConnection::HandleConnect(const LeadIdentity& identity) {
   session_.SetDaemonBootId(identity.boot_id);
   supports_shard_ids_ = identity.supports_shard_ids || local_node_;
   session_.SetShardIdSupport(supports_shard_ids_);
-  session_.HandleConnect(Clock::now());
+  connect_time_ = Clock::now();
+  session_.HandleConnect(connect_time_);
   is_connected_ = true;
 }
 
@@ -782,14 +890,19 @@ void DaemonConnection::RunNextHandler() {
 
 void DaemonConnection::DeliverReplies() {
   if (!reads_.empty()) FinishReads();
-  if (!unwritten_requests_.empty() || bulk_sends_.IsActive()) WriteBacklog();
+  if (!unwritten_requests_.empty() || bulk_sends_.IsActive() || !gather_queue_.IsEmpty())
+    WriteBacklog();
   // A handler that destroys the client reenters this function, which then finishes the batch.
   for (bool is_last_batch = false;;) {
     while (next_delivery_index_ < deliveries_.size()) RunNextHandler();
     if (is_last_batch) return;
-    if (is_closed_) AcceptSubmissions();
+    if (is_closed_) {
+      AcceptSubmissions();
+      EnqueueRefusals(SIZE_MAX);
+    }
     const uint64_t unfinished_count = session_.GetRequestCount();
     request_count_ -= std::exchange(accepted_count_, unfinished_count) - unfinished_count;
+    new_gather_count_.store(0, std::memory_order_relaxed);
     version_rewrite_expiry_ = session_.GetVersionRewriteExpiry();
     session_.TakeDeliveries(deliveries_);
     next_delivery_index_ = 0;

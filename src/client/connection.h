@@ -21,6 +21,7 @@
 #include "client/event_loop.h"
 #include "client/local_node.h"
 #include "client/session.h"
+#include "client/unread_gathers.h"
 #include "ipc/channel_setup.h"
 #include "ipc/flow_stream.h"
 
@@ -92,6 +93,8 @@ class DaemonConnection final : public EventHandler,
     ReplyHandler handler;
     uint64_t request_id = 0;
     bool was_sent = false;  // False if the loop's thread must send the request.
+    bool is_refused =
+        false;  // A gather for which the GatherQueue has no room. It has no `request`.
   };
 
   struct UnwrittenRequest {
@@ -108,13 +111,16 @@ class DaemonConnection final : public EventHandler,
                                                       NoticeMode mode, ReplyHandler& handler);
   void StartNoticeTimers(const StandbyNotifier::Timer& standby_timer);
   Result<> ReserveCapacity(const ClientRequest& request);
+  void RefuseGather(const ClientRequest& request, ReplyHandler handler, bool needs_notice);
+  // How many gathers the node has room for; exact only below `count`. coflowd's needs the writer.
+  size_t CountGatherRoom(size_t count);
   [[nodiscard]] bool TryAcquireWriter() { return !is_writer_taken_.exchange(true); }
   void ReleaseWriter();
   void WriteRequest(uint64_t request_id, const ClientRequest& request);  // Needs the writer.
   void FlushWriter();                                                    // Needs the writer.
   void FlushReleases();                                                  // It blocks.
   void ScheduleDelivery();
-  void PostDelivery();
+  void PostDelivery(bool is_scheduled = false);
 
   // These run on the loop's thread.
   void HandleSocketEvents(uint32_t epoll_events) override;
@@ -127,8 +133,10 @@ class DaemonConnection final : public EventHandler,
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void SetRegistrationLocks(const RegistrationLocks& locks) override;
   void AcceptSubmissions();
+  void EnqueueRefusals(size_t max_count);
   void WriteBacklog();
-  void WriteBulkBurst();  // Needs the writer.
+  void WriteBulkBurst();     // Needs the writer.
+  void SendQueuedGathers();  // The same.
   void ClearBacklog();
   void SetWriteInterest(bool is_enabled);
   Result<> HandleFrame(ipc::Frame& frame);
@@ -165,6 +173,10 @@ class DaemonConnection final : public EventHandler,
   RequestDisposer disposer_;
   AdmissionGate admission_gate_;
   BulkSendQueue bulk_sends_;
+  GatherQueue gather_queue_;
+  // Submitted since the loop's thread last took its deliveries.
+  std::atomic<uint64_t> new_gather_count_ = 0;
+  std::atomic<uint64_t> refusal_count_ = 0;  // A recent size of `refused_handlers_`.
   std::atomic<bool> is_connected_ = false;
   std::atomic<bool> supports_shard_ids_ = false;
   std::atomic<bool> is_close_requested_ = false;
@@ -192,6 +204,7 @@ class DaemonConnection final : public EventHandler,
   // Used only by the thread that has the writer.
   ipc::FrameWriter writer_;
   std::shared_ptr<ipc::Descriptor> writer_socket_;
+  UnreadGathers unread_gathers_;
   bool is_write_blocked_ = false;
 
   // Used only by the loop's thread.
@@ -214,6 +227,7 @@ class DaemonConnection final : public EventHandler,
   absl::btree_multimap<Time, std::function<void()>> scheduled_callbacks_;
   uint64_t unwritten_bytes_ = 0;
   uint64_t accepted_count_ = 0;  // The part of request_count_ that has left submissions_.
+  Fifo<ReplyHandler> refused_handlers_;
   std::vector<Delivery> deliveries_;
   size_t next_delivery_index_ = 0;
   // The handler that is running the callbacks of a batch of results. If one of them destroys the
@@ -221,6 +235,7 @@ class DaemonConnection final : public EventHandler,
   ReplyHandler* batch_handler_ = nullptr;
   bool has_write_interest_ = false;
   bool is_closed_ = false;
+  Time connect_time_;
   Time write_retry_time_ = kNever;
   Time reconnect_time_ = kNever;
   Duration reconnect_delay_{};

@@ -24,6 +24,8 @@ class LocalNode {
   virtual Result<ipc::Descriptor> Connect(ReplyReceiver receiver) = 0;
   // Queues a request for which IsGatherMessage holds. Call Flush afterwards.
   virtual void Enqueue(uint64_t request_id, ClientRequest request) = 0;
+  // Those that Enqueue has got, and the node has not.
+  [[nodiscard]] virtual size_t GetQueuedGatherCount() const = 0;
   // Has the node handle the queued requests, on this thread if that saves a wake-up. Never waits.
   virtual void Flush() = 0;
   // The same, but on the loop's thread, unless a Flush comes first.

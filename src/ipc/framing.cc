@@ -1,5 +1,7 @@
 #include "ipc/framing.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -179,7 +181,16 @@ Result<> FrameWriter::Flush(int socket) {
   return {};
 }
 
+// For a Unix socket, SIOCOUTQ is the kernel's memory for the writes that have an unread byte.
+uint64_t FrameWriter::FindReadPosition(int socket) const {
+  int socket_bytes = 0;
+  ioctl(socket, SIOCOUTQ, &socket_bytes);
+  const uint64_t unread_bytes = socket_bytes + (channel_ ? channel_->GetUnreadOutputBytes() : 0);
+  return flushed_bytes_ - std::min(flushed_bytes_, unread_bytes);
+}
+
 void FrameWriter::Consume(size_t size) {
+  flushed_bytes_ += size;
   while (size > 0) {
     const size_t end = references_.empty() ? buffer_.size() : references_.front().position;
     const size_t buffered_size = std::min(size, end - sent_size_);

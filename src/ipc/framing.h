@@ -75,6 +75,10 @@ class FrameWriter {
   [[nodiscard]] uint64_t GetQueuedBytes() const {
     return buffer_.size() - sent_size_ + referenced_bytes_;
   }
+  // A position counts the bytes of all frames. This one follows the last frame.
+  [[nodiscard]] uint64_t GetEndPosition() const { return flushed_bytes_ + GetQueuedBytes(); }
+  // The peer has read at least the bytes before this one.
+  [[nodiscard]] uint64_t FindReadPosition(int socket) const;
   // The memory that the queue itself holds, which excludes referenced payloads.
   [[nodiscard]] uint64_t GetBufferedBytes() const {
     return buffer_.size() - sent_size_ + references_.size() * sizeof(Reference);
@@ -98,6 +102,7 @@ class FrameWriter {
   size_t sent_size_ = 0;
   std::deque<Reference> references_;
   uint64_t referenced_bytes_ = 0;
+  uint64_t flushed_bytes_ = 0;
   bool is_at_descriptor_limit_ = false;
   std::shared_ptr<SharedChannel> channel_;
   uint64_t frame_count_ = 0;  // See FrameReader::frame_count_.

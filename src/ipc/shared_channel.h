@@ -54,6 +54,9 @@ class SharedChannel {
   // `socket_frame_count` is the number of frames up to the last one on the socket.
   std::byte* ReserveOutput(size_t size, uint64_t socket_frame_count);
   void CommitOutput(size_t size);
+  [[nodiscard]] uint64_t GetUnreadOutputBytes() const {
+    return write_position_ - peer_region_->positions.read_position;
+  }
 
   // The unread frames. Copy a byte before using it.
   Result<Bytes> PeekInput() const;

@@ -48,8 +48,8 @@ struct ClientServerOptions {
   // Past this many for one user, all of its clients are slow, and those that have read nothing for
   // `stall_timeout` are closed, oldest first. The same holds past the total, for each user with
   // more than an equal part of it.
-  uint64_t max_user_unread_bytes = 192 << 20;
-  uint64_t max_total_unread_bytes = 256 << 20;
+  uint64_t max_user_unread_bytes = 96 << 20;
+  uint64_t max_total_unread_bytes = 128 << 20;
   Duration stall_timeout = std::chrono::milliseconds(500);
   // Past this many for one user, a gather with a further large reply fails. That reply needed no
   // grant.

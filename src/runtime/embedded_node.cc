@@ -56,7 +56,8 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     const NodeLock lock(*this);
     if (!receiver_) receiver_ = std::move(receiver);
     ++connection_count_;
-    requests_.Drain([](const QueuedRequest& /*obsolete*/) {});
+    TakeRequests();
+    while (!taken_requests_.IsEmpty()) PopRequest();  // They are obsolete.
     if (runtime_) runtime_->ConnectLocalClient(std::move(node_socket));
     return client_socket;
   }
@@ -67,8 +68,11 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     if (answer != nullptr && answer->result && (*answer->result)->IsPartOfLargerOwner()) {
       answer->result = CopyPayload((*answer->result)->GetResidentBytes());
     }
+    if (std::holds_alternative<GatherRequest>(request)) ++queued_gather_count_;
     requests_.Push({request_id, std::move(request)});
   }
+
+  [[nodiscard]] size_t GetQueuedGatherCount() const override { return queued_gather_count_; }
 
   void Flush() override {
     // The requests of a batch of callbacks are handled together.
@@ -87,7 +91,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     requests_.ListHotState(list);
     list.AddMembers(dispatcher_, receiver_);
     list.AddHandles(receiver_, weak_from_this());
-    list.AddVectors(replies_);
+    list.AddVectors(replies_, taken_requests_.GetStorage());
     list.AddObjects(callback_time_);
     if (runtime_) runtime_->ListHotState(list);
   }
@@ -135,9 +139,10 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     NodeLock(const NodeLock&) = delete;
     NodeLock& operator=(const NodeLock&) = delete;
     ~NodeLock() {
+      const bool has_taken_requests = !node_.taken_requests_.IsEmpty();
       node_.is_held_ = false;
       node_.is_held_.notify_all();
-      if (!node_.requests_.IsEmpty()) node_.ScheduleIteration();
+      if (has_taken_requests || !node_.requests_.IsEmpty()) node_.ScheduleIteration();
     }
 
    private:
@@ -150,7 +155,9 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     if (!runtime_) return false;
     may_offload_ = false;
     SetOffloaded(false);
-    RunIteration({});
+    do {
+      RunIteration({});
+    } while (!taken_requests_.IsEmpty());
     runtime_->DisconnectLocalClient();
     runtime_->StartStopping(drain_deadline);
     RunIteration({});
@@ -254,15 +261,45 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
         });
   }
 
+  void TakeRequests() {
+    requests_.Drain([this](QueuedRequest& queued) { taken_requests_.Push(std::move(queued)); });
+  }
+
+  QueuedRequest PopRequest() {
+    QueuedRequest queued = taken_requests_.Pop();
+    if (std::holds_alternative<GatherRequest>(queued.request)) --queued_gather_count_;
+    return queued;
+  }
+
+  // The job gets what a client of the socket would. But shed gathers count too, because the client
+  // refuses at a lower cost what the node does not take.
+  void HandleRequests() {
+    if (is_network_behind_ && pacer_.ShouldSkipIteration()) return;
+    pacer_.StartIteration();
+    const Time slice_end =
+        taken_requests_.GetSize() > 1 ? Clock::now() + NodeRuntime::kTimeSlice : kNever;
+    do {
+      auto [request_id, request] = PopRequest();
+      if (std::holds_alternative<GatherRequest>(request)) pacer_.RecordWork();
+      runtime_->HandleLocalRequest(request_id, std::move(request));
+    } while (!taken_requests_.IsEmpty() && pacer_.CanAddWork() && Clock::now() < slice_end);
+  }
+
   void RunIteration(std::span<const epoll_event> events) {
-    requests_.Drain([this](QueuedRequest& queued) {
-      if (runtime_) runtime_->HandleLocalRequest(queued.request_id, std::move(queued.request));
-    });
-    if (runtime_) runtime_->RunIteration(events);
+    TakeRequests();
+    if (!runtime_) {
+      while (!taken_requests_.IsEmpty()) PopRequest();
+      return;
+    }
+    if (!taken_requests_.IsEmpty()) HandleRequests();
+    runtime_->RunIteration(events);
+    // An iteration without events reads no datagram.
+    if (!events.empty()) is_network_behind_ = runtime_->IsNetworkBehind();
   }
 
   const std::shared_ptr<EventDispatcher> dispatcher_;
   Inbox<QueuedRequest> requests_;
+  std::atomic<size_t> queued_gather_count_ = 0;  // In `requests_` and `taken_requests_`.
   std::atomic<bool> is_held_ = false;
   std::atomic<bool> is_iteration_scheduled_ = false;
   std::atomic<bool> is_offloaded_ = false;  // `node_thread_` has the node's events.
@@ -274,6 +311,9 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
 
   // Used only under a NodeLock.
   bool may_offload_ = cpus_.count >= kMinNodeThreadCpuCount;
+  Fifo<QueuedRequest> taken_requests_;  // They precede `requests_`.
+  ReadPacer pacer_;
+  bool is_network_behind_ = false;
   std::optional<NodeRuntime> runtime_;  // Absent after Stop.
 
   // Used only by the loop's thread.

@@ -22,9 +22,6 @@ enum Token : uint64_t {
   kTimerToken
 };
 
-// The link and the clients each get this long in an iteration. The Poll and the writes that follow
-// take about as long again. See journal/event-loop-stalls.md.
-constexpr Duration kTimeSlice = std::chrono::microseconds(350);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr Duration kStalledJobTimeout = std::chrono::seconds(5);
 constexpr Duration kDiskCheckInterval = std::chrono::seconds(1);
@@ -222,11 +219,12 @@ Result<> NodeRuntime::OpenClientSocket() {
   const uint64_t call_bytes = std::min(node_options->memory_quota_bytes, UINT64_MAX / 2);
   options.disconnect_bytes += call_bytes;
   options.max_gather_reply_bytes += call_bytes;
+  // Reassembly can take the other half.
   options.max_user_unread_bytes =
-      std::max(GetUserLimit(*node_options, call_bytes), kMinUserUnreadBytes);
-  options.max_total_unread_bytes = std::max(call_bytes, options.max_user_unread_bytes);
+      std::max(GetUserLimit(*node_options, call_bytes / 2), kMinUserUnreadBytes);
+  options.max_total_unread_bytes = std::max(call_bytes / 2, options.max_user_unread_bytes);
   options.slow_client_bytes =
-      std::min(options.slow_client_bytes, options.max_user_unread_bytes / 3);
+      std::min(options.slow_client_bytes, options.max_user_unread_bytes / 3 * 2);
   clients_.emplace(options, std::move(*listener), epoll_descriptor_,
                    static_cast<RequestHandler&>(*this));
   return {};
@@ -355,8 +353,7 @@ void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
       clients_->DeferEvent(event.data.u64);
       continue;
     }
-    clients_->HandleEvent(event.data.u64, event.events, socket_delay_ > ReadPacer::kMaxSocketDelay,
-                          *slice_end);
+    clients_->HandleEvent(event.data.u64, event.events, IsNetworkBehind(), *slice_end);
   }
 }
 

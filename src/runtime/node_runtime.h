@@ -32,6 +32,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
  public:
   // An epoll token that is left for the driver's own use.
   static constexpr uint64_t kDriverToken = 0;
+  // The link and the clients each get this long in an iteration. The Poll and the writes that
+  // follow take about as long again. See journal/event-loop-stalls.md.
+  static constexpr Duration kTimeSlice = std::chrono::microseconds(350);
 
   // The runtime adds its descriptors to `epoll_descriptor`, which must outlive it.
   NodeRuntime(RuntimeOptions options, int epoll_descriptor)
@@ -60,6 +63,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void HandleLocalRequest(uint64_t request_id, ClientRequest request) {
     HandleRequest({kLocalClientId, request_id}, local_uid_, std::move(request));
   }
+  // Whether the datagrams of the last iteration had waited for too long; see ReadPacer.
+  [[nodiscard]] bool IsNetworkBehind() const { return socket_delay_ > ReadPacer::kMaxSocketDelay; }
   void DisconnectLocalClient() { HandleDisconnect(kLocalClientId); }
   // The client's callbacks share the event loop, so their time counts against its capacity.
   void NoteCallbackTime(Duration time) {

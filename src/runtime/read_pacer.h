@@ -41,9 +41,10 @@ class ReadPacer {
   // The last frame was a request that the node has accepted and not yet finished.
   void RecordWork() { ++work_count_; }
 
+  [[nodiscard]] bool CanAddWork() const { return work_count_ < kMaxWorkCount; }
   // The socket probably has more bytes, and this iteration has not added much work.
   [[nodiscard]] bool ShouldReadAgain() const {
-    return 2 * handled_size_ >= read_size_ && work_count_ < kMaxWorkCount;
+    return 2 * handled_size_ >= read_size_ && CanAddWork();
   }
 
  private:

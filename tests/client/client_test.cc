@@ -704,6 +704,45 @@ TEST_F(ClientTest, ResultsWaitForABatchOnlyEarlyInTheirGather) {
   EXPECT_TRUE(ServeUntil([&] { return !server_->HasUnwrittenReplies(); }));
 }
 
+// K1804
+TEST_F(ClientTest, GathersThatTheDaemonHasNoRoomForAreNeverSent) {
+  constexpr size_t kGatherCount = 3000;
+  const auto client = Connect().value();
+  std::atomic<size_t> ended_count = 0;
+  for (size_t count = 0; count < kGatherCount; ++count) {
+    client->GatherAsync({.service = "test", .timeout = 200ms, .shards = {{3}}}, nullptr,
+                        [&](const Result<GatherUpdate>& update) {
+                          ended_count += IsTerminal(update.value().status);
+                        });
+  }
+  ASSERT_TRUE(WaitUntil([&] { return ended_count == kGatherCount; }));
+  client->GatherAsync({.service = "last", .timeout = 60s, .shards = {{3}}}, nullptr, nullptr);
+  ASSERT_TRUE(ServeUntil([&] {
+    return !requests_.empty() && std::get<GatherRequest>(requests_.back().second).service == "last";
+  }));
+  EXPECT_LE(requests_.size(), kGatherCount / 4);
+}
+
+TEST_F(ClientTest, BurstOfGathersArrivesInOrderAlsoAfterARestart) {
+  constexpr CoflowId kGatherCount = 2000;
+  const auto client = Connect().value();
+  std::vector<GatherHandle> handles;
+  for (CoflowId id = 0; id <= kGatherCount; ++id) {
+    handles.push_back(client->GatherAsync(
+        {.service = "test", .timeout = 60s, .shards = {{3}}, .id = id}, nullptr, nullptr));
+  }
+  handles.back().Cancel();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(ServeUntil([&] { return requests_.size() >= kGatherCount; }));
+    for (CoflowId id = 0; id < kGatherCount; ++id)
+      ASSERT_EQ(std::get<GatherRequest>(requests_[id].second).id, id);
+    requests_.clear();
+    server_->AnnounceRestart();
+    server_.reset();
+    StartServer();
+  }
+}
+
 class ClientChannelTest : public ClientTest {
  protected:
   void StartService() {

@@ -55,6 +55,29 @@ TEST_F(EmbeddedTest, ServesOtherClientsOnItsSocket) {
   EXPECT_EQ(GetMetric(1, "/pid"), getpid());
 }
 
+// K1795. The first gather to end cancels the others.
+TEST_F(EmbeddedTest, HandlesRepliesDuringABurstOfItsJobsGathers) {
+  constexpr int kGatherCount = 5000;
+  StartEmbeddedCluster(1);
+  Client& client = GetClient(0);
+  ASSERT_TRUE(IsOk(client.Serve("test", [](const Request& request) { request.Reply("reply"); })));
+  std::vector<GatherHandle> handles;
+  std::atomic<int> ended_count = 0;
+  const auto on_update = [&](const Result<GatherUpdate>& update) {
+    if (!IsTerminal(update.value().status)) return;
+    for (GatherHandle& handle : std::exchange(handles, {})) handle.Cancel();
+    ++ended_count;
+  };
+  client.RunAt(Clock::now(), [&] {
+    for (int count = 0; count < kGatherCount; ++count) {
+      handles.push_back(client.GatherAsync(
+          {.service = "test", .timeout = kMaxGatherTimeout, .shards = {{0}}}, nullptr, on_update));
+    }
+  });
+  ASSERT_TRUE(WaitUntil([&] { return ended_count == kGatherCount; }));
+  EXPECT_LT(GetMetric(0, "/node/gathers_started"), kGatherCount / 2);
+}
+
 TEST_F(EmbeddedTest, RetainedReplyDoesNotKeepItsOwner) {
   StartEmbeddedCluster(2);
   const auto owner = std::make_shared<std::string>(1 << 20, 'x');
