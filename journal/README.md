@@ -87,6 +87,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Congestion control for bulk coflows](congestion-control.md)
 - [Control traffic](control-traffic.md)
 - [Bounding the probes that reach one host](probe-intervals.md)
+- [Links that lose datagrams or flap](lossy-links.md)
 - [The unscheduled allowance, and pulled flows](pulled-offers.md)
 - [Replays and the handshake](replay-and-handshake.md)
 - [The cipher library and the envelope](cipher.md)

@@ -183,6 +183,16 @@ TEST_P(RandomLossTest, IsNotTakenForCongestion) {
 INSTANTIATE_TEST_SUITE_P(Shares, RandomLossTest,
                          testing::Values(std::pair(0.01, 0), std::pair(0.2, 15)));
 
+// K2131. A trial at the mean rate of an uneven load makes its larger coflows miss.
+TEST_F(CapacityTest, LossUnderAnUnevenLoadStartsNoTrial) {
+  Start({.host_count = kSenderCount + 1, .fabric = kFastFabric});
+  cluster->GetFabric().ChangeImpairments([](Impairments& link) { link.loss = 0.1; });
+  for (int index = 0; index < 30; ++index) {
+    OfferFanIns(5, 10ms, 20'000 << index % 3);
+    ASSERT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
+  }
+}
+
 // K1370. The trial took the rate of the few small datagrams for that of a policer.
 TEST_F(CapacityTest, LossAtANearlyIdlePortSetsNoLimit) {
   Start({.host_count = kSenderCount + 1, .fabric = {.link_mbps = 1000}});

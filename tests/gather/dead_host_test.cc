@@ -74,6 +74,21 @@ TEST_F(DeadHostTest, CallsToADeadHostLeaveTheRetriesToLiveOnes) {
   EXPECT_TRUE(has_dropped);
 }
 
+// K2130. The first request to host 1 is lost, and so is the frame that would prove it.
+TEST_F(DeadHostTest, LossesDoNotPostponeLaterRetries) {
+  Start({.host_count = 8, .fabric = {.link_mbps = 10'000, .rtt = 2ms}});
+  bool has_dropped = true;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.source == 1) return datagram.has_payload;
+    return datagram.destination != 1 || std::exchange(has_dropped, true);
+  });
+  for (int count = 0; count < 30; ++count) {
+    has_dropped = count < 20;
+    ExpectComplete(Launch({.timeout = 150ms, .shards = MakeShards(7)}));
+    EXPECT_TRUE(has_dropped);
+  }
+}
+
 // K1802. Each check of a gather is an event, and visits all of its shards.
 TEST_F(DeadHostTest, WideGathersShareOneRateOfChecks) {
   Start({.host_count = 3, .fabric = {.link_mbps = 10'000}});

@@ -32,7 +32,11 @@ bool StragglerMonitor::RecordAnnouncement(const Shard& shard, HostId host) {
     // A delay that the whole group shares is the fault of its relay.
     const std::optional<Duration> group_delay = timer_.GetGroupDelay(shard);
     const Duration delay = shard.lateness - services_.socket_delay;
-    const Duration own_delay = delay - group_delay.value_or(Duration::zero());
+    Duration own_delay = delay - group_delay.value_or(Duration::zero());
+    // The proof of a loss can be lost too. Retries wait for twice a host's delay, so that would
+    // double with each loss if it included the wait for a retry.
+    if (shard.retry_count > 0)
+      own_delay = std::min(own_delay, services_.GetReadTime() - shard.wait_time);
     const Duration limit = model_.delays.GetOutlierDelay();
     timely_count_ += delay <= limit;
     is_late = delay > limit && 2 * timely_count_ >= table_.GetRequestedCount() &&

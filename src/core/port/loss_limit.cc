@@ -24,7 +24,10 @@ void LossLimit::Update(Time now, bool has_other_cause, double link_mbps) {
     if (mbps_) return StartTrial(std::max(last_.delivered.GetMbps(), *mbps_ / 2));
     // The rate over a stretched interval is that of an idle port.
     const RateSample delivered = previous_.delivered + last_.delivered;
-    if (previous_.IsLossy() && delivered.time < 3 * tuning.loss_interval &&
+    // Random loss lets the rate follow the load, and a policer does not.
+    const bool is_steady = std::abs(last_.delivered.GetMbps() - previous_.delivered.GetMbps()) <
+                           delivered.GetMbps() / 8;
+    if (previous_.IsLossy() && is_steady && delivered.time < 3 * tuning.loss_interval &&
         delivered.GetMbps() > tuning.min_trial_mbps) {
       StartTrial(delivered.GetMbps());
     }
