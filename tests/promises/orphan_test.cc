@@ -795,6 +795,23 @@ TEST_F(OrphanTest, ReadReportsNoReleaseThatADiskLossCanUndo) {
   }
 }
 
+// K2125. `coflow prune` releases what the list selects.
+TEST_F(OrphanTest, ListSelectsACoflowUntilItsReleaseIsCommitted) {
+  const Coflow coflow = Launch(4, {.timeout = 5min, .flows = {{0, 0, sender}}}, kFlowBytes);
+  ExpectOnTime(coflow);
+  cluster->RunFor(30s);
+  const auto count_selected_coflows = [&] {
+    const ListRequest list{.filter = {.id = coflow.spec.id, .min_age = 20s}};
+    return Finish(GetHost(0).Submit(list)).GetLast<ReportList>()->reports.size();
+  };
+  GetHost(0).GetFileSystem().FailAfterOperations(0);
+  ASSERT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
+  EXPECT_EQ(count_selected_coflows(), 1U);
+  GetHost(0).GetFileSystem().FailAfterOperations(MemoryFileSystem::kUnlimited);
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  EXPECT_EQ(count_selected_coflows(), 0U);
+}
+
 // K2122. The disk cannot store the new holder of the other flow.
 TEST_F(OrphanTest, ReadWaitsForNoChangeAfterASyncedRelease) {
   for (const bool restarts_receiver : {false, true}) {

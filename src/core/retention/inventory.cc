@@ -363,7 +363,8 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
   const bool can_share_receipts = services_.now < GetLatestSharedReleaseTime(holding);
   holding.release_time = services_.now;
   holding.is_release_pending = holding.NeedsCopies() && holding.was_sealed && !holding.is_moved;
-  holding.end_time = std::max(holding.deadline, services_.now);
+  holding.unreleased_end_time =
+      std::exchange(holding.end_time, std::max(holding.deadline, services_.now));
   // On a full disk, this record overtakes the blocked ones together with the drop of the flows.
   if (holding.is_release_pending && holding.outcome.IsSuccess() &&
       !std::exchange(holding.has_tombstone, true)) {
@@ -588,7 +589,9 @@ void Inventory::TrimHolding(Holding& holding) {
 void Inventory::Describe(CoflowListing& listing) const {
   if (listing.IsRunningOnly()) return;
   listing.VisitTable(holdings_, [&](CoflowKey key, const HoldingRef& holding) {
-    if (holding->state == HoldingState::kReleased) return;
+    // `coflow prune` must repeat a release that has failed.
+    if (holding->state == HoldingState::kReleased && holding->uncommitted_release_count == 0)
+      return;
     if (CoflowReport* report = listing.AddReport(key, holding->spec))
       DescribeHolding(*holding, *report);
   });
@@ -604,7 +607,8 @@ void Inventory::DescribeHolding(const Holding& holding, CoflowReport& report) co
   report.announced_bytes = holding.charged_bytes;
   report.received_bytes = manifest.GetTotalSize();
   if (holding.state > HoldingState::kSealed || holding.outcome.is_unknown) {
-    report.age = services_.now - holding.end_time;
+    const bool is_released = holding.state == HoldingState::kReleased;
+    report.age = services_.now - (is_released ? holding.unreleased_end_time : holding.end_time);
   }
 }
 

@@ -136,6 +136,7 @@ struct Holding {
   EarlyDelivery early_delivery = EarlyDelivery::kNone;
   uint32_t uncommitted_release_count = 0;  // Of the written ones.
   Time release_time;
+  Time unreleased_end_time;  // `end_time` before the release.
   Quarantine quarantine = Quarantine::kNone;
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.

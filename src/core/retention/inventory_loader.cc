@@ -226,6 +226,7 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   holding->end_time = has_rebooted ? services.now : end_time->time;
   if (has_rebooted && !fact->end_time.empty() && !fact->is_released && fact->outcome.IsSuccess())
     holding->end_time = inventory_.retention_clock_.ConvertTime(fact->end_time.front());
+  holding->unreleased_end_time = std::min(holding->end_time, services.now);
   // An upper bound, so that the record of a release outlasts the deadline.
   holding->deadline = std::max(holding->deadline, holding->end_time + fact->spec.timeout);
   if (has_rebooted && fact->is_released && !fact->outcome.IsSuccess())
