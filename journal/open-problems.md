@@ -33,14 +33,11 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - A drain that starts as a tenth of the fleet fails ends within 10 s on only half of the hosts, and `init` is refused if 8,000 of 10,000 listed hosts have never run; see [voter-placement.md](voter-placement.md).
 - Clusters of up to eight unlabelled hosts, and the scenario tests, keep the id order of voters.
 - A refused directory of 0.3.0 has been raised to format 6 by then, so only `coflow orphans export` reads it.
-- Draining every host leaves all witness sets on the last two.
 - The cost of the [read lease](read-lease.md) has not been measured with late reads.
 - Two lives of one host under 0.5.0 or earlier are ordered by their epochs, which followed the wall clock.
 - `recover`, and the discard of a table that no set names, visit the whole table in one iteration of the event loop.
 - The simulated operator never lifts a quarantine, and no campaign has a single host.
 - The [directory id](directory-id.md) is untested on NFS, ZFS, F2FS and FUSE.
-- Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
-  directory. Listing the lost hosts in `removed_host_ids` ends that.
 - A drain names the missing voters of a silent host, but not those of a running one that has lost its quorum.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
@@ -59,7 +56,7 @@ These come from reading the code, and have no test yet.
 - If the preferred replica of 12 shards is silent, all of them go to one other replica, as in K1871.
 - With a round trip of 60 ms and 15% loss, 37% of the coflows of 3 s missed, against none with 0.7.0. That was before the fix of K1971.
 - The package's `postinst` starts a stopped daemon during an upgrade. `doctor` skips joiners while its directory loads.
-- In a build in which two hosts count as wide, seed 6000055 of `operations` kept a mirror for over 60 s. Seed 6400057 of `many-disks` has a notice that is late by under 1 µs, also in 0.7.0.
+- In a build in which two hosts count as wide, seed 6000055 of `operations` once kept a mirror for over 60 s. With that change at ddabd0e5, it and the other seeds from 6000000 to 6000199 pass. Seed 6400057 of `many-disks` has a notice that is late by under 1 µs, also in 0.7.0.
 
 ## The independent check
 

@@ -35,4 +35,6 @@ another run, which requires the opposite action, gives it the same of both.
 
 [K1708](bugs/bug-1708-repeated-send-last-copy.md) is fixed while the sender's new directory is in its first incarnation, and it has seen only one of the lead. After a further restart of either, a spec from before the loss of every disk
 looks like one whose lead crashed before this host saw it. The job has got `outcome_unknown`, and has the source. The lead cannot settle it from its log, which a power loss can leave without an incarnation's record.
+Applying the rule in every incarnation of the sender keeps that copy, but left orphans without any disk fault in 12 of 40 `power-loss` seeds. A synced record of each incarnation would let a running lead tell the two runs apart.
+It would not help while that lead is down or removed, and each start would wait for a sync before its first `CreateSpec`, so it was not built.
 `KnownLossTest.RestartedSenderKeepsTheCopyOfASendThatItRepeatsAfterEveryDiskWasLost` is expected to fail.

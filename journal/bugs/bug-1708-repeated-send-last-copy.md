@@ -1,6 +1,6 @@
 # K1708: The copy of a repeated `Send` is erased although it is the last
 
-Status: fixed
+Status: partly fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of stored coflows.

@@ -124,7 +124,7 @@ TEST_F(KnownLossTest, ReleaseSurvivesADiskLossAndTheLossOfTheRecoveryId) {
 
 // The remainder of K1233. No Send has succeeded, but a lead without a record does not show that.
 TEST_F(KnownLossTest, FlowOfAnotherLeadsUnfinishedCoflowIsNotUnrepaired) {
-  constexpr HostId kLead = 4;
+  constexpr HostId kLead = 1;  // It keeps its quorum.
   Coflow coflow = Create(kLead, {.timeout = 900ms, .flows = {{0, 0, sender}, {1, 3, 2}}});
   Open(coflow);
   Send(coflow, coflow.flows[0], kFlowBytes);
@@ -135,6 +135,29 @@ TEST_F(KnownLossTest, FlowOfAnotherLeadsUnfinishedCoflowIsNotUnrepaired) {
   cluster->RunFor(40s);
   ASSERT_EQ(GetHost(0).GetMetrics().inbound_coflows, 1U);
   ExpectKnownFailure(GetHost(0).GetMetrics().unrepaired_flows == 0);
+}
+
+// The run that host 0 cannot tell from the last one, in which the gauge must count the flow. The
+// lead forgets a success while its cluster file declares the receiver removed.
+TEST_F(KnownLossTest, FlowOfAForgottenSuccessIsUnrepaired) {
+  constexpr HostId kLead = 4;
+  Start({.host_count = 6, .node = {.retry_period = 10s, .copy_retention = 10s}});
+  DropFrames<StatusFrame>(INT_MAX,
+                          [](const StatusFrame& frame) { return frame.outcome.IsSuccess(); });
+  const Coflow coflow = Launch(kLead, {.timeout = 900ms, .flows = {{0, 0, sender}}}, kFlowBytes);
+  ASSERT_EQ(GetStatuses(coflow.watch).back(), Status::kComplete);
+  LoseHost(0);
+  KillHosts({sender});
+  cluster->OmitMembersAt(kLead, {0}, /*is_declared=*/true);
+  cluster->RunFor(60s);
+  ASSERT_EQ(GetHost(kLead).GetMetrics().lead_coflows, 0U);
+  cluster->GetFabric().SetFilter(nullptr);
+  AddHosts({0});
+  cluster->RunFor(40s);
+  EXPECT_EQ(GetHost(0).GetMetrics().unrepaired_flows, 1U);
+  StartHosts({sender});
+  cluster->RunFor(5s);
+  EXPECT_EQ(ReadVerified(coflow, 0, kFlowBytes, /*allow_unknown_status=*/true).size(), 1U);
 }
 
 // The remainder of K1796. During the cut, a deputy moves a set to the two racks of its zone.
