@@ -11,4 +11,4 @@ Severity: other
 
 **Fix** The next slice waits for that timer.
 
-**Tests** `OrphanTest.OtherRequestsRunBetweenTheSlicesOfARelease`.
+**Tests** `OrphanTest.ReleaseYieldsBetweenItsSlicesButNoReadOvertakesIt`.

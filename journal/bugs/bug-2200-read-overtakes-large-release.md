@@ -1,6 +1,6 @@
 # K2200: A `Read` overtakes its client's `Release` of many flow ids
 
-Status: open
+Status: fixed
 Severity: wrong answer (regression)
 
 **Found by** the independent, model-run test of the fixes for releases and control traffic.
@@ -11,6 +11,6 @@ After a release of 1,000 flows it gives `not_found`. The script passes on releas
 **Cause** Since the fix of [K2171](bug-2171-large-release-runs-in-one-iteration.md), a `Release` yields after each slice of 1,024 ids. `Readers::AnswerRequests` makes a `Release` wait for its client's earlier `Read`s,
 but no `Read` wait for an earlier `Release` that has slices left.
 
-**What remains** A `Read` could wait until its client's earlier releases of that coflow have marked their last slice. No fix has been tried.
+**Fix** Every `Read` of the coflow waits while a `Release` is between two slices.
 
-**Tests** `clients/read_overtakes_large_release`, which is expected to fail.
+**Tests** `OrphanTest.ReleaseYieldsBetweenItsSlicesButNoReadOvertakesIt`, `clients/read_overtakes_large_release`.

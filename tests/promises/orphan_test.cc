@@ -748,8 +748,8 @@ TEST_F(OrphanTest, RollbackToJustBeforeTheLastReleaseDuringAnUndoneRemovalUndoes
   }
 }
 
-// K2121. The Read falls between two slices of the ids, or follows a Release that has failed between
-// two slices of the manifest's parts.
+// K2121. The Read arrives between two slices of the ids, or follows a Release that has failed
+// between two slices of the manifest's parts.
 TEST_F(OrphanTest, ReadReportsNoReleaseThatIsOnlyInMemory) {
   for (const bool has_failed : {false, true}) {
     SCOPED_TRACE(has_failed);
@@ -828,16 +828,18 @@ TEST_F(OrphanTest, ReadWaitsForNoChangeAfterASyncedRelease) {
   }
 }
 
-// K2171.
-TEST_F(OrphanTest, OtherRequestsRunBetweenTheSlicesOfARelease) {
+// K2171, K2200.
+TEST_F(OrphanTest, ReleaseYieldsBetweenItsSlicesButNoReadOvertakesIt) {
   const Coflow coflow = StoreFlows(3000, 10);
-  const ReadRequest read{.spec = coflow.spec, .flow_ids = {2998}};
+  const ReadRequest read{.spec = coflow.spec, .flow_ids = {2999}};
   ASSERT_EQ(GetError(GetHost(0).Submit(read)), std::nullopt);  // Renews the lease.
-  const Log release = StartRelease(coflow, 2999);
+  const Log release = StartRelease(coflow, 3000);
+  const Log later_read = GetHost(0).Submit(read);
   cluster->RunFor(100us);
-  EXPECT_EQ(GetError(GetHost(0).Submit(read)), std::nullopt);
+  EXPECT_GT(GetHost(0).GetMetrics().stored_bytes, 0U);
+  EXPECT_EQ(GetError(later_read), ErrorCode::kNotFound);
   EXPECT_EQ(GetError(release), std::nullopt);
-  EXPECT_EQ(GetError(GetHost(0).Submit(read)), ErrorCode::kNotFound);
+  EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
 }
 
 // K2172. The Release deletes the blob, but another process takes the space.

@@ -68,12 +68,19 @@ void Readers::HandleRecovery() {
 bool Readers::AnswerRequests() {
   if (changed_keys_.empty()) return false;
   for (const CoflowKey key : std::exchange(changed_keys_, {})) {
-    // A release waits for the earlier reads of its client.
+    // A release waits for the earlier reads of its client, and any read for the slices of a
+    // release.
     std::optional<ClientId> reading_client;
+    bool is_releasing = false;
+    operations_.EraseIf(key, [&](RequestHandle /*handle*/, const Operation& operation) {
+      is_releasing |= operation.IsBetweenReleaseSlices();
+      return false;
+    });
     operations_.EraseIf(key, [&](RequestHandle handle, Operation& operation) {
       const bool is_read = operation.kind < Kind::kRelease;
       if (!is_read && reading_client == handle.client) return false;
-      const bool is_answered = AnswerRequest(handle, operation);
+      const bool is_answered = !(is_read && is_releasing) && AnswerRequest(handle, operation);
+      is_releasing |= !is_answered && operation.IsBetweenReleaseSlices();
       if (is_read && !is_answered) reading_client = handle.client;
       return is_answered;
     });
@@ -266,10 +273,7 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
   const CoflowView& view = *operation.view;
   if (!operation.is_committing) {
     // Each slice changes the holding, which would start the next in the same iteration.
-    if (operation.next_index > 0 && operation.next_index < operation.flow_ids.size() &&
-        operation.timer.IsSet()) {
-      return std::nullopt;
-    }
+    if (operation.IsBetweenReleaseSlices() && operation.timer.IsSet()) return std::nullopt;
     Holding* holding = inventory_.FindHolding(view.key);
     if (auto error = CheckReleasedFlows(operation, holding)) return std::move(*error);
     if (!view.spec.recomputable &&
@@ -302,6 +306,7 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
       }
       is_written = inventory_.WriteReleases(*holding);
     }
+    if (operation.flow_ids.size() > kSliceSize) NoteChange(view.key);  // For the waiting reads.
     if (view.spec.recomputable) return Done{};
     operation.is_committing = true;
     operation.expiry = kNever;

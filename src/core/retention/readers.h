@@ -44,6 +44,11 @@ class Readers {
   struct Operation {
     Operation(Readers& readers, Kind request_kind, ViewRef coflow_view);
 
+    [[nodiscard]] bool IsBetweenReleaseSlices() const {
+      return kind >= Kind::kRelease && !is_committing && next_index > 0 &&
+             next_index < flow_ids.size();
+    }
+
     Kind kind;
     ViewRef view;
     std::vector<FlowId> flow_ids;  // Empty for all flows.
