@@ -1,6 +1,6 @@
 # K2201: A path that loses over 40% of its packets can be kept for good
 
-Status: open
+Status: fixed
 Severity: other (regression)
 
 **Found by** the independent, model-run test of the fixes for releases and control traffic.
@@ -11,6 +11,6 @@ Without the first 3 s the path is left at once, and no gather misses. Release 0.
 **Cause** Since the fix of [K1975](bug-1975-shallow-queue-stays-congested.md), `LossMeter` makes each Pong count as late by 100 ms once the host loses 40% of its datagrams. `SourcePortSelector::TryStartRound` starts no round behind a queue.
 So unless the first test ends before the meter fills, the path's own losses prevent every test that would end them.
 
-**What remains** Losses that come from one peer, or that no real delay accompanies, could still allow a test within the budget of probes. No fix has been tried.
+**Fix** A test of losses yields to a queue only if that peer's last Pong was really late. The budget of probes still bounds such tests in a congested network.
 
-**Tests** `network/heavy_loss_path_is_never_left`, which is expected to fail.
+**Tests** `LossyPathTest.IsLeftOnceAnotherPortWorks`, and `network/heavy_loss_path_is_never_left`.

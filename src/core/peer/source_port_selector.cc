@@ -65,10 +65,13 @@ bool SourcePortSelector::TryStartRound(HostId peer, bool is_repeated_search) {
   const Time now = services_.now;
   RefillTokens();
   // A path can fail after its queue, and then brings no Pong that would show the queue's end.
-  const bool has_queue =
+  bool has_queue =
       peers_.GetCommonQueueDelay() > 0s ||
       (peers_.GetQueueDelay(peer) > 0s &&
        now < peers_.GetLastPongTime(peer) + std::max<Duration>(1s, GetMinSearchInterval()));
+  // Heavy losses count as a queue, and only their test can show that the path is the cause.
+  if (tests_.at(peer).symptom == Symptom::kLosses)
+    has_queue &= peers_.GetLastPongDelay(peer) >= QueueMeter::kMinDelay;
   // Dead hosts leave half of the tokens to new searches.
   if (spent_token_count_ + 1 > kMaxRoundTokenCount / (is_repeated_search ? 2 : 1) || has_queue) {
     return false;
