@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: other
-Remaining: Within 350 ms of the deadline, a sender that `Open` did not list learns of a demotion only from its receiver, and a sender or lead that itself lacks CPU time is still late.
+Remaining: A sender or lead that itself lacks CPU time is still late. So is an unlisted sender within 350 ms of the deadline, if its starved receiver still sends something every 100 ms.
 
 **Found by** the checks of releases 0.2.0 and 0.5.0.
 
@@ -16,6 +16,7 @@ restarted lead and for its status.
 **Fix**: If a receiver has not acknowledged a demotion after 100 ms, the lead itself tells that receiver's listed senders. A daemon
 that gets no CPU time can still take longer to read it. The lead does not know the other senders, and a sender does not know whether it is listed. So
 each sender registers at the lead if its coflow is still pending, with unsent bytes, 75 to 150 ms after a `Send` that had over 350 ms left.
+With 200 to 350 ms left, it registers once its receiver has been silent for 100 ms. That adds no measurable datagrams to `crossed`; with 40 us for each datagram, three seeds lost 0 to 1.9 points in a prototype.
 
 **What failed**: With a limit of 200 ms instead, stored `crossed` on 128 simulated hosts sent 5% to 7% more datagrams. It lost 0.2 to 0.5 points, and 4.5 to 6.1 with 40 us
 of CPU time for each datagram (three seeds), so the fix itself overloaded the daemons.
@@ -24,4 +25,4 @@ of CPU time for each datagram (three seeds), so the fix itself overloaded the da
 
 **Tests**: `SlowRelayTest`, whose tests failed without the fixes. `LeadPriorityTest` now drops these frames, so that it still tests the
 receiver's relay. `status/starved_receiver_priority_split` held in 3 of 3 runs, but also in 2 of 2 without the fix, so it is no evidence.
-`status/unlisted_sender_priority_split` stops the receiver of an unlisted sender. `status/unlisted_sender_of_short_query` does that with a timeout of 340 ms, and is expected to fail.
+`status/unlisted_sender_priority_split` stops the receiver of an unlisted sender. `status/unlisted_sender_of_short_query` does that with a timeout of 340 ms.

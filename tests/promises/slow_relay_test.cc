@@ -47,6 +47,12 @@ TEST_P(SlowRelayTest, DemotionOfAQuery) {
   ExpectOnePriority();
 }
 
+TEST_P(SlowRelayTest, DemotionOfAShortQuery) {
+  StartCoflow(340ms, 200'000);
+  Send(coflow, coflow.flows[2], 2'000'000);
+  ExpectOnePriority();
+}
+
 TEST_P(SlowRelayTest, DemotionByAPort) {
   StartCoflow(100s, 24'000'000);
   Send(coflow, coflow.flows[2], 250'000'000);

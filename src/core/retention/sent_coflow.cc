@@ -15,8 +15,11 @@ constexpr Duration kPollJitter = 40ms;
 constexpr Duration kMaxCopyWait = 40ms;
 // Below this timeout the wait costs more, so a flow that needs grants is offered at once.
 constexpr Duration kMinCopyWaitTimeout = 20ms;
-// With less, the coflow ends within the 200 ms of promise P3 after the sender would register.
-constexpr Duration kMinRegistrationTimeLeft = kMaxUrgentTimeout + 200ms;
+// With less, the coflow ends within the time that promise P3 allows for a demotion.
+constexpr Duration kMinRegistrationTimeLeft = 200ms;
+// With less, a sender registers only if its receiver is silent. If all senders of such queries did,
+// they would overload the daemons; see journal/bugs/bug-010-daemons-that-lack-split.md.
+constexpr Duration kMinEagerRegistrationTimeLeft = kMaxUrgentTimeout + kMinRegistrationTimeLeft;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
@@ -629,8 +632,21 @@ void SentCoflow::WatchLead() {
 }
 
 void SentCoflow::HandlePendingTimeout() {
-  if (outcome_.GetStatus() == Status::kPending && !IsOver() && GetUnfinishedCount() > 0)
-    RegisterAtLead();
+  if (outcome_.GetStatus() != Status::kPending || IsOver() || GetUnfinishedCount() == 0) return;
+  Time silence_time = kNever;
+  for (const auto& [key, flow] : flows_) {
+    if (spec.finish_late || deadline_ > flow->send_time + kMinEagerRegistrationTimeLeft)
+      return RegisterAtLead();
+    const HostId receiver = flow->GetReceiver();
+    if (flow->IsFinished() || receiver == spec.lead || receiver == services_.options.host) continue;
+    const Time heard_time = sender_.ports_.GetPeers().GetLastDatagramTime(receiver);
+    silence_time =
+        std::min(silence_time, std::max(flow->send_time, heard_time) + kMaxUrgentBackoff);
+  }
+  if (silence_time <= services_.now) return RegisterAtLead();
+  // A receiver that falls silent later has relayed every demotion that P3 concerns.
+  if (silence_time < deadline_ - kMinRegistrationTimeLeft + kMaxUrgentBackoff)
+    pending_timer_.Set(silence_time);
 }
 
 void SentCoflow::RegisterAtLead() {

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""B8: while its receiver gets no CPU time, an unlisted sender of a query keeps its priority.
+"""B8: while its receiver gets no CPU time, an unlisted sender of a query must be demoted.
 
 One receiver gets SIGSTOP. Another sender's flow is too large for the timeout of 340 ms, so the
 coflow is demoted at once. The control lists the sender in Open.
