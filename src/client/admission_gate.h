@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <shared_mutex>
 
@@ -11,6 +12,10 @@ namespace coflow {
 
 class AdmissionGate {
  public:
+  // A process has one gate for each daemon and user, so that a new client starts with the limits of
+  // the earlier ones. Thread-safe.
+  static std::shared_ptr<AdmissionGate> GetShared(const std::string& socket_path, uint32_t uid);
+
   // The I/O thread must not wait for a descheduled reader, so it then skips the update. The node
   // sends another one in response to that reader's Open.
   void SetLimits(AdmissionLimits limits) {

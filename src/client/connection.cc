@@ -120,6 +120,10 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
   auto channel = connection->local_node_ ? connection->ConnectSocket().and_then(exchange_hellos)
                                          : BlockingChannel::Connect(socket_path, kConnectTimeout);
   if (!channel) return tl::unexpected(channel.error());
+  connection->admission_gate_ = connection->local_node_
+                                    ? std::make_shared<AdmissionGate>()
+                                    : AdmissionGate::GetShared(connection->socket_path_.GetName(),
+                                                               channel->identity.owner_uid);
   connection->host_ = channel->identity.host;
   connection->session_.SetHost(connection->host_);
   channel->socket.SetCloseOnFork();
@@ -802,7 +806,7 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
 
 void DaemonConnection::HandleReply(uint64_t request_id, NodeReply reply) {
   if (auto* limits = std::get_if<AdmissionLimits>(&reply)) {
-    return admission_gate_.SetLimits(std::move(*limits));
+    return admission_gate_->SetLimits(std::move(*limits));
   }
   if (!submissions_.IsEmpty()) AcceptSubmissions();
   // A service only queues a call, which runs none of the job's code and so needs no Delivery.

@@ -73,7 +73,7 @@ class DaemonConnection final : public EventHandler,
            (host_ == other.host_ && boot_id_ == other.boot_id_ && owner_uid_ == other.owner_uid_);
   }
   [[nodiscard]] std::filesystem::path GetSocketPath() const { return socket_path_.Resolve(); }
-  [[nodiscard]] const AdmissionGate& GetAdmissionGate() const { return admission_gate_; }
+  [[nodiscard]] const AdmissionGate& GetAdmissionGate() const { return *admission_gate_; }
   // Fails while the daemon is unreachable.
   [[nodiscard]] Result<LeadIdentity> GetIdentity() const;
 
@@ -171,7 +171,7 @@ class DaemonConnection final : public EventHandler,
   // Shared by all threads.
   Inbox<Submission> submissions_;
   RequestDisposer disposer_;
-  AdmissionGate admission_gate_;
+  std::shared_ptr<AdmissionGate> admission_gate_;  // Set by Open.
   BulkSendQueue bulk_sends_;
   GatherQueue gather_queue_;
   // Submitted since the loop's thread last took its deliveries.

@@ -129,6 +129,8 @@ TEST_F(ClientTest, ShedsByTheNodesLimitsAndDoesNotPassOnAShedSend) {
   server_->SendReply(handle, AdmissionLimits{geteuid(), Clock::now() + 1h, {{3, INT32_MIN}}});
   ASSERT_TRUE(ServeUntil([&] { return MakeSpec(*client, 1s).is_shed; }));
   EXPECT_FALSE(MakeSpec(*client, 2s).is_shed);
+  // U25: a job that connects for each coflow is shed too.
+  EXPECT_TRUE(MakeSpec(*Connect().value(), 1s).is_shed);
   EXPECT_TRUE(
       HasError(client->Send(MakeSpec(*client, 1s), 0, FlowSource::Copy(MakeBytes(9, 1))).get(),
                ErrorCode::kMissed, "shed"));
