@@ -62,7 +62,7 @@ Result<> RunMainLoop(RuntimeOptions options, Duration drain_timeout) {
   startup_monitor.reset();
   NotifyServiceManager("READY=1");
 
-  std::array<epoll_event, 64> event_buffer{};
+  std::array<epoll_event, NodeRuntime::kEventBufferSize> event_buffer{};
   bool is_stopping = false;
   WorkingSet working_set;
   for (std::span<const epoll_event> events;;) {

@@ -67,6 +67,12 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
   if (channel != nullptr && channel->HasInput()) DeferEvent(token | kChannelTokenFlag);
 }
 
+bool ClientServer::TakeUserTurn(uint64_t token, uint64_t iteration) {
+  const Connection* connection = FindConnection(token & ~kChannelTokenFlag);
+  return connection != nullptr &&
+         std::exchange(connection->usage->served_iteration, iteration) != iteration;
+}
+
 // A socket stays ready. WriteOutput signals a channel, once the connection may be read.
 void ClientServer::DeferEvent(uint64_t token) {
   Connection* connection = FindConnection(token & ~kChannelTokenFlag);

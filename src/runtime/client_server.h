@@ -78,6 +78,8 @@ class ClientServer {
   // `is_network_behind`.
   void HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind = false,
                    Time slice_end = {});
+  // True for the first event of each user in `iteration`.
+  bool TakeUserTurn(uint64_t token, uint64_t iteration);
   // Call it in place of HandleEvent for an event that must be reported again.
   void DeferEvent(uint64_t token);
   // These two never call the handler, and ignore a client that is gone.
@@ -109,6 +111,7 @@ class ClientServer {
     size_t request_count = 0;
     uint64_t partial_frame_bytes = 0;
     std::vector<ClientId> waiting_clients;  // Their partial frames exceed the limit.
+    uint64_t served_iteration = 0;
     uint64_t unread_bytes = 0;
     bool is_slow = false;  // See ClientServerOptions::max_user_unread_bytes.
   };

@@ -22,6 +22,14 @@ enum Token : uint64_t {
   kTimerToken
 };
 
+// Those of the link and of the tasks.
+const auto kAllOwnEvents = [] {
+  std::array<epoll_event, kTimerToken - kLinkToken> events{};
+  for (uint64_t token = kLinkToken; epoll_event & event : events)
+    event = {EPOLLIN, {.u64 = token++}};
+  return events;
+}();
+
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr Duration kStalledJobTimeout = std::chrono::seconds(5);
 constexpr Duration kDiskCheckInterval = std::chrono::seconds(1);
@@ -261,7 +269,9 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   if (!events.empty()) timer_.NoteWakeUp(start_time);
   if (HasToken(events, kTimerToken)) has_only_messages_ = false;
   socket_delay_ = {};
-  link_->Receive(now_, now_ + kTimeSlice, events, [this](const ReceivedDatagram& datagram) {
+  // A full buffer has only some of the ready descriptors, and the rest take turns with the clients.
+  const std::span own_events = events.size() < kEventBufferSize ? events : kAllOwnEvents;
+  link_->Receive(now_, now_ + kTimeSlice, own_events, [this](const ReceivedDatagram& datagram) {
     // The time must not precede the datagram's departure, or the time_left in a
     // lead's answer would put a watcher's deadline too late. This thread can be
     // descheduled within a batch.
@@ -288,7 +298,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
         datagram.verified_reply != nullptr ? std::move(*datagram.verified_reply) : nullptr);
   });
   ServeClients(events);
-  if (HasToken(events, kTaskToken)) {
+  if (HasToken(own_events, kTaskToken)) {
     has_only_messages_ = false;
     executor_->RunCompletions();
     if (store_) store_health_.LogChanges(*store_);
@@ -341,7 +351,8 @@ void NodeRuntime::LogRecoveryNeed() {
     LogEvent(spdlog::level::warn, "quorum_restored", "this host serves stored coflows again");
 }
 
-// Skipped clients stay ready, and the first one rotates, so none starves.
+// Skipped clients stay ready, and the first one rotates, so none starves. Each user is served once
+// in any case, so that one with many connections does not take the others' turns.
 void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
   std::optional<Time> slice_end;
   for (size_t index = 0; index < events.size(); ++index) {
@@ -349,7 +360,7 @@ void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
     if (event.data.u64 < ClientServer::kFirstToken) continue;
     const Time now = Clock::now();
     if (!slice_end) slice_end = now + kTimeSlice;
-    if (now > *slice_end) {
+    if (!clients_->TakeUserTurn(event.data.u64, wakeup_count_) && now > *slice_end) {
       clients_->DeferEvent(event.data.u64);
       continue;
     }

@@ -32,6 +32,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
  public:
   // An epoll token that is left for the driver's own use.
   static constexpr uint64_t kDriverToken = 0;
+  // A driver must have room for this many events.
+  static constexpr size_t kEventBufferSize = 64;
   // The link and the clients each get this long in an iteration. The Poll and the writes that
   // follow take about as long again. See journal/event-loop-stalls.md.
   static constexpr Duration kTimeSlice = std::chrono::microseconds(350);

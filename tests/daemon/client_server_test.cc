@@ -108,6 +108,16 @@ TEST_F(UnreadReplyTest, GathersOfAUserPauseUntilItIsBelowItsLimit) {
   EXPECT_THAT(closed_clients_, testing::IsEmpty());
 }
 
+// K2143
+TEST_F(UnreadReplyTest, ConnectionsOfOneUserShareOneTurnInAnIteration) {
+  StartServer(Duration::zero());
+  const ClientId first = AddClient(0);
+  const ClientId second = AddClient(0);
+  EXPECT_TRUE(limited_server_->TakeUserTurn(first, 1));
+  EXPECT_FALSE(limited_server_->TakeUserTurn(second, 1));
+  EXPECT_TRUE(limited_server_->TakeUserTurn(second, 2));
+}
+
 TEST_F(UnreadReplyTest, LongestStalledClientMakesRoom) {
   StartServer(Duration::zero());
   const ClientId idle = AddClient(0);

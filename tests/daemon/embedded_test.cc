@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "daemon/cluster_fixture.h"
+#include "runtime/node_runtime.h"
 
 namespace coflow {
 namespace {
@@ -76,6 +77,28 @@ TEST_F(EmbeddedTest, HandlesRepliesDuringABurstOfItsJobsGathers) {
   });
   ASSERT_TRUE(WaitUntil([&] { return ended_count == kGatherCount; }));
   EXPECT_LT(GetMetric(0, "/node/gathers_started"), kGatherCount / 2);
+}
+
+// K2143. Host 1 is told only of ready clients, and must still answer.
+TEST_F(EmbeddedTest, ReadsDatagramsWhileClientsFillTheListOfEvents) {
+  StartEmbeddedCluster(2);
+  clients_[1].reset();
+  const EmbeddedOptions options = GetEmbeddedOptions(1);
+  const ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  NodeRuntime runtime(
+      {.cluster_file = options.cluster_file, .host = options.host, .is_embedded = true},
+      epoll.Get());
+  ASSERT_TRUE(IsOk(runtime.Start()));
+  const std::vector<epoll_event> events(64, {EPOLLIN, {.u64 = ClientServer::kFirstToken + 1}});
+  std::atomic<bool> has_result = false;
+  GetClient(0).GatherAsync(
+      {.service = "absent", .timeout = kMaxGatherTimeout, .shards = {{1}}},
+      [&](const Reply& /*reply*/) { has_result = true; }, nullptr);
+  EXPECT_TRUE(WaitUntil([&] {
+    runtime.RunIteration(events);
+    return has_result.load();
+  }));
+  clients_[0].reset();
 }
 
 TEST_F(EmbeddedTest, RetainedReplyDoesNotKeepItsOwner) {
