@@ -110,7 +110,7 @@ These come from reading the code, and have no test yet.
 - Stored coflows at an overloaded `path` are not shed at twice its capacity, and keep less of it than at 5 times. `disk` loses the first 300 ms of a surge.
 - Over 0.1% of the iterations take 2 ms of CPU time in `sender-cpu`, `shared-cpu` and stored `every-cpu`. `Node::Poll` has no time limit.
 - With 120 us of CPU for each datagram, stored `crossed` on 128 simulated hosts has only 13 to 23 of about 250 coflows on time.
-- A new client's first stored coflow is never shed, so a job that connects for each query escapes the shedding. The C API does not expose `is_shed`.
+- A new process's first stored coflow is never shed, so a job that starts a process for each query escapes the shedding. The C API does not expose `is_shed`.
 - With slow syncs, a stored coflow waits for the slowest of its senders' disks. That is [the likely cause](cpu-overload.md#stored-coflows-at-a-normal-rate) of
   `search`'s stored misses on 250 VMs, which was reproduced only in the simulator.
 - The controller's constants were chosen partly on `SheddingTest` and `CapacityTest`, so those tests are no independent evidence for it.
@@ -172,7 +172,7 @@ These come from reading the code, and have no test yet.
 - The priority splits of [grant-expiry.md](grant-expiry.md) are gone on one saturated machine, where about 2% of the gathers still get a late
   notice. A lead whose clock is being slewed
   forward can still hide delay.
-- Beside 16,000 gathers at once, single iterations of the event loop take 10 to 50 ms on a busy machine, and one run of three had 95% of the other queries on time.
+- Beside 16,000 gathers at once, single iterations of the event loop take up to 20 ms on a busy machine, and beside `open-flood` up to 100 ms. In one run of each, all other queries were on time.
 - A shard ignores the bytes of a large request whose first frame was lost, and waits for the lead's retry.
 - A request for several shards of one host counts in its quota once for each. In the simulator, with the default quota, 46 of 200 shards on one host thus refuse a request of 1 MiB.
   Each call is a copy in the handler's process and in its connection's backlog, so counting the request once could get a service with 256 or more workers disconnected.

@@ -13,4 +13,4 @@ Severity: failed queries
 
 **Cost** A rarely called service can no longer use the tokens of a busy one. It starts with 64.
 
-**Tests** `GatherIsolationTest.LosingHedgesOfAnotherServiceTakeNoTokens`.
+**Tests** `HedgeIsolationTest.LosingHedgesOfAnotherServiceTakeNoTokens`. The lead's `DelayModel` is shared too, but `LateProcessesOfAnotherServiceDelayNoHedge` found no harm in that.

@@ -51,43 +51,64 @@ TEST_F(GatherIsolationTest, OtherUserDoesNotWaitForASlot) {
   for (int count = 0; count < 20; ++count) EXPECT_LT(MeasureRequestDelay(60s), 10ms);
 }
 
-// K2142. A tenth of the other service's calls are slow on every replica, so its hedges lose.
-TEST_F(GatherIsolationTest, LosingHedgesOfAnotherServiceTakeNoTokens) {
-  Start({.host_count = 41, .fabric = {.link_mbps = 10'000}});
-  for (HostId host = 1; host <= 40; ++host) {
-    SimulatedHost& server = cluster->GetHost(host);
-    server.Submit(ServeRequest{"other", {.concurrency = 1000}}, [&](const NodeReply& reply) {
-      const auto* call = std::get_if<ServiceCall>(&reply);
-      if (call == nullptr) return;
-      const Duration delay = (call->coflow_id + call->shard_index) % 10 == 0 ? 60ms : 1ms;
-      const PayloadRef payload = MakeReply(*call);
-      const AnswerRequest answer{call->call_id, server.GetLocalTime(),
-                                 ComputePayloadChecksum(payload), payload,
-                                 server.GetLocalTime() + delay};
-      cluster->GetQueue().Schedule(cluster->GetTime() + delay,
-                                   [&server, answer] { server.Submit(answer, nullptr); });
+class HedgeIsolationTest : public GatherTest {
+ protected:
+  // When the handler of a call starts and ends, after its delivery.
+  using RunTimes = std::function<std::pair<Duration, Duration>(const ServiceCall&)>;
+
+  // Host 0 also calls another service. In every fourth gather of kTestService, the first replica of
+  // one shard stalls. Returns how many of those gathers miss.
+  size_t CountMisses(size_t shard_count, const RunTimes& get_other_run_times) {
+    Start({.host_count = 41, .fabric = {.link_mbps = 10'000}});
+    for (HostId host = 1; host <= 40; ++host) {
+      SimulatedHost& server = cluster->GetHost(host);
+      server.Submit(ServeRequest{"other", {.concurrency = 1000}}, [&](const NodeReply& reply) {
+        const auto* call = std::get_if<ServiceCall>(&reply);
+        if (call == nullptr) return;
+        const auto [start, end] = get_other_run_times(*call);
+        const PayloadRef payload = MakeReply(*call);
+        const AnswerRequest answer{call->call_id, server.GetLocalTime() + start,
+                                   ComputePayloadChecksum(payload), payload,
+                                   server.GetLocalTime() + end};
+        cluster->GetQueue().Schedule(cluster->GetTime() + end,
+                                     [&server, answer] { server.Submit(answer, nullptr); });
+      });
+    }
+    std::set<CoflowId> stalled_ids;
+    handler = [&](HostId /*host*/, const ServiceCall& call) {
+      const bool stalls = call.coflow_id % 4 == 3 &&
+                          call.shard_index == call.coflow_id / 4 % shard_count &&
+                          stalled_ids.insert(call.coflow_id).second;
+      return Answer{MakeReply(call), stalls ? 1s : 1ms};
+    };
+    std::vector<Observation*> observations;
+    for (CoflowId id = 0; id < 600; ++id, cluster->RunFor(10ms)) {
+      Launch({.service = "other", .id = id, .timeout = 100ms, .shards = MakeShards(20, 2)});
+      if (id % 5 != 0) continue;
+      observations.push_back(
+          &Launch({.id = id / 5, .timeout = 100ms, .shards = MakeShards(shard_count, 2)}));
+    }
+    return std::ranges::count_if(observations, [&](Observation* seen) {
+      return Finish(*seen).updates.back().status != Status::kComplete;
     });
   }
-  // In every fourth gather, the first replica of one shard stalls.
-  std::set<CoflowId> stalled_ids;
-  handler = [&](HostId /*host*/, const ServiceCall& call) {
-    const bool stalls = call.coflow_id % 4 == 3 && call.shard_index == call.coflow_id / 4 % 20 &&
-                        stalled_ids.insert(call.coflow_id).second;
-    return Answer{MakeReply(call), stalls ? 1s : 1ms};
+};
+
+// K2142. A tenth of the other service's calls are slow on every replica, so its hedges lose.
+TEST_F(HedgeIsolationTest, LosingHedgesOfAnotherServiceTakeNoTokens) {
+  const auto get_run_times = [](const ServiceCall& call) {
+    return std::pair(0ms, (call.coflow_id + call.shard_index) % 10 == 0 ? 60ms : 1ms);
   };
-  std::vector<Observation*> observations;
-  for (CoflowId id = 0; id < 600; ++id) {
-    Launch({.service = "other", .id = id, .timeout = 100ms, .shards = MakeShards(20, 2)});
-    if (id % 5 == 0)
-      observations.push_back(
-          &Launch({.id = id / 5, .timeout = 100ms, .shards = MakeShards(20, 2)}));
-    cluster->RunFor(10ms);
-  }
-  EXPECT_EQ(std::ranges::count_if(observations,
-                                  [&](Observation* seen) {
-                                    return Finish(*seen).updates.back().status != Status::kComplete;
-                                  }),
-            0);
+  EXPECT_EQ(CountMisses(20, get_run_times), 0);
+}
+
+// The other service's processes start each handler up to 80 ms late.
+TEST_F(HedgeIsolationTest, LateProcessesOfAnotherServiceDelayNoHedge) {
+  const auto get_run_times = [](const ServiceCall& call) {
+    const Duration delay = 20ms * static_cast<int>(call.coflow_id % 5);
+    return std::pair(delay, delay + 1ms);
+  };
+  EXPECT_EQ(CountMisses(8, get_run_times), 0);
 }
 
 TEST_F(GatherIsolationTest, UnsentRepliesLeaveRoomForAnotherUser) {

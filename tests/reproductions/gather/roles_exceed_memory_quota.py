@@ -15,7 +15,11 @@ QUOTA_MIB = 64
 OVERHEAD_MIB = 40
 
 
-def check_promise(arguments):
+def wait_for_gather(client, request):
+    client.gather(support.SERVICE, 4 * list(range(2, 10)), request, timeout=30).wait()
+
+
+def check_promise(arguments, run_gather=wait_for_gather):
     settings = f'memory_quota_bytes = "{QUOTA_MIB} MiB"'
     with support.Cluster(arguments.build_directory, 10, settings) as cluster:
         for host in range(2, 10):
@@ -29,10 +33,11 @@ def check_promise(arguments):
             time.sleep(0.003)
         if not arguments.control:
             lead, request = cluster.connect(1), support.make_request(size=8_000_000)
-            lead.gather(support.SERVICE, 4 * list(range(2, 10)), request, timeout=30).wait()
+            run_gather(lead, request)
         growth_mib = support.read_memory_mib(cluster.daemons[1]) - initial_mib
         message = f"the daemon grew by {growth_mib} MiB with a quota of {QUOTA_MIB} MiB"
         return growth_mib > QUOTA_MIB + OVERHEAD_MIB, message
 
 
-support.run_reproduction(check_promise, __doc__)
+if __name__ == "__main__":
+    support.run_reproduction(check_promise, __doc__)
