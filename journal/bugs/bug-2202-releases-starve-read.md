@@ -1,6 +1,6 @@
 # K2202: A `Read` waits for as long as another client releases flows
 
-Status: open
+Status: fixed
 Severity: hang (regression)
 
 **Found by** the independent, model-run test of the fixes for releases and control traffic.
@@ -11,6 +11,6 @@ and 2.9 and 4.0 s with round trips of 4 ms. It takes 0.03 s on release 0.7.0, an
 **Cause** Since the fix of [K2124](bug-2124-disk-loss-undoes-reported-release.md), a `Read` that meets a released flow needs `Holding::uncommitted_release_count` to be 0. It waits for one commit and checks again, and a later release has raised the count by then.
 `Readers::WaitForDurableRelease` also restarts the timeout with each commit. So the `Read` ends only when the releases pause for the length of a commit.
 
-**What remains** A `Read` could wait only for the releases that it has seen, and return the flows that were released later. No fix has been tried.
+**Fix** A `Read` collects its result once, and holds it until the releases so far are committed.
 
-**Tests** `clients/releases_starve_read`, which is expected to fail.
+**Tests** `OrphanTest.ReadWaitsForNoReleaseThatFollowsIt`, `clients/releases_starve_read`.

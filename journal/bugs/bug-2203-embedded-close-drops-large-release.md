@@ -1,6 +1,6 @@
 # K2203: Closing an embedded node drops a part of a large lazy release
 
-Status: open
+Status: fixed
 Severity: leaked quota
 
 **Found by** the independent, model-run test of the fixes for releases and control traffic. Release 0.7.0 has it too.
@@ -10,6 +10,8 @@ A release of 3,000 flows survives, and so does one behind a full socket ([U33](b
 
 **Cause** From a reading of the code: a `Release` writes about 3,500 flows for each commit, as in [K2121](bug-2121-failed-large-release-is-reported.md), and the node's stop does not wait for the remaining commits.
 
-**What remains** A stop could write the remaining parts of each holding with `has_unwritten_releases`. No fix has been tried.
+**Fix** A stop applies the remaining ids of each release that has begun, and writes the remaining parts, before its last sync.
 
-**Tests** `history/embedded_close_drops_large_release`, which is expected to fail.
+**Cost** That step visits every holding once.
+
+**Tests** `OrphanTest.ShutdownWritesTheRestOfALargeRelease`, `history/embedded_close_drops_large_release`.

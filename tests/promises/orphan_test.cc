@@ -828,6 +828,43 @@ TEST_F(OrphanTest, ReadWaitsForNoChangeAfterASyncedRelease) {
   }
 }
 
+// K2202. A release starts every millisecond, and each commit takes five.
+TEST_F(OrphanTest, ReadWaitsForNoReleaseThatFollowsIt) {
+  constexpr size_t kFlowCount = 300;
+  const Coflow coflow = StoreFlows(kFlowCount, 10);
+  for (HostId host = 0; host <= 3; ++host)
+    GetHost(host).GetDisk().SetOptions({.sync_latency = 5ms});
+  ASSERT_EQ(GetError(StartRelease(coflow, 1)), std::nullopt);
+  // The client would defer its releases until its Read has ended, so they bypass it.
+  const auto release_flow = [&](FlowId flow_id) {
+    GetHost(0).GetNode().HandleRequest(
+        GetHost(0).GetLocalTime(), {/*client=*/1000, flow_id}, coflow.spec.owner_uid,
+        ReleaseRequest{.spec = coflow.spec, .flow_ids = {flow_id}, .force_sync = true});
+    GetHost(0).Wake();
+    cluster->RunFor(1ms);
+  };
+  release_flow(1);
+  const Log read = GetHost(0).Submit(ReadRequest{coflow.spec});
+  for (FlowId flow_id = 2; flow_id < kFlowCount - 1; ++flow_id) release_flow(flow_id);
+  ASSERT_TRUE(read->is_finished);
+  EXPECT_GT(read->GetLast<FlowData>()->flows.size(), kFlowCount / 2);
+}
+
+// K2203. No commit ends, so the Release itself writes only its first slice of the manifest.
+TEST_F(OrphanTest, ShutdownWritesTheRestOfALargeRelease) {
+  const Coflow coflow = StoreFlows(10'000, 10);
+  DropFrames<WitnessWriteFrame>(INT_MAX);
+  StartRelease(coflow, 9999);
+  cluster->RunFor(100us);
+  GetHost(0).GetNode().PrepareShutdown(GetHost(0).GetLocalTime());
+  GetHost(0).Wake();
+  cluster->RunFor(100ms);
+  GetHost(0).LosePower();
+  cluster->GetFabric().SetFilter(nullptr);
+  StartHosts({0});
+  EXPECT_THAT(ReadVerified(coflow, 0, 10), testing::ElementsAre(9999));
+}
+
 // K2171, K2200.
 TEST_F(OrphanTest, ReleaseYieldsBetweenItsSlicesButNoReadOvertakesIt) {
   const Coflow coflow = StoreFlows(3000, 10);

@@ -313,11 +313,6 @@ bool Inventory::WriteReleases(Holding& holding) {
   return true;
 }
 
-bool Inventory::FlushReleases(Holding& holding) {
-  return (!holding.has_unwritten_releases || WriteReleases(holding)) &&
-         holding.uncommitted_release_count == 0;
-}
-
 std::function<void()> Inventory::CountUncommittedRelease(Holding& holding) {
   ++holding.uncommitted_release_count;
   return [reference = std::weak_ptr(holdings_.at(holding.key))] {

@@ -224,9 +224,6 @@ class Inventory {
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);
   // Writes a slice of the facts that ReleaseFlows has changed. Returns true after the last.
   bool WriteReleases(Holding& holding);
-  // Returns true if every release of the holding is committed. Otherwise it writes a slice of those
-  // that are only in memory, because their Release may have failed before its last slice.
-  bool FlushReleases(Holding& holding);
   void DropTombstone(CoflowKey key) {
     log_.GetStore().Drop(MakeGroup(key, GroupKind::kCopyTombstone));
   }

@@ -61,6 +61,21 @@ void Readers::HandleDisconnect(ClientId client) {
   });
 }
 
+void Readers::FinishReleases() {
+  for (const auto& [key, reference] : inventory_.GetHoldings()) {
+    Holding& holding = *reference;
+    if (!holding.has_unwritten_releases) continue;
+    operations_.EraseIf(key, [&](RequestHandle /*handle*/, const Operation& operation) {
+      if (operation.IsBetweenReleaseSlices() && holding.state != HoldingState::kReleased)
+        inventory_.ReleaseFlows(holding,
+                                std::span(operation.flow_ids).subspan(operation.next_index));
+      return false;
+    });
+    while (!inventory_.WriteReleases(holding)) {
+    }
+  }
+}
+
 void Readers::HandleRecovery() {
   for (const CoflowKey key : std::exchange(unrecovered_keys_, {})) NoteChange(key);
 }
@@ -96,6 +111,18 @@ bool Readers::AnswerRequest(RequestHandle handle, Operation& operation) {
     StartVerification(handle, operation, *data);
     return false;
   }
+  // The reply is not collected again after the commit, because later releases would starve it.
+  const Error* error = reply ? std::get_if<Error>(&*reply) : nullptr;
+  if ((data != nullptr || (error != nullptr && error->code == ErrorCode::kNotFound)) &&
+      std::exchange(operation.reports_uncommitted_release, false)) {
+    operation.held_reply = std::move(reply);
+    operation.expiry = kNever;
+    facts_.WaitUntilCommitted(0s, [this, handle, key = operation.view->key] {
+      if (Operation* waiting = operations_.Find(key, handle)) waiting->can_send_held_reply = true;
+      NoteChange(key);
+    });
+    reply = CheckReleaseTimeout(operation);
+  }
   if (reply) services_.environment.SendReply(handle, std::move(*reply));
   return reply.has_value();
 }
@@ -123,6 +150,9 @@ bool Readers::KeepWaiting(Operation& operation, Duration timeout) {
 std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operation& operation) {
   if (services_.now >= operation.reply_time) return FinishRelease(handle, operation);
   if (operation.reply_time != kNever) return std::nullopt;
+  if (operation.held_reply)
+    return operation.can_send_held_reply ? std::move(operation.held_reply)
+                                         : CheckReleaseTimeout(operation);
   const CoflowView& view = *operation.view;
   Holding* holding = inventory_.FindHolding(view.key);
   const bool has_ended = holding != nullptr && holding->HasOutcome();
@@ -343,6 +373,12 @@ std::optional<NodeReply> Readers::CheckReleaseTimeout(Operation& operation) {
 
 // The loss of the disk undoes a release that the witnesses lack. And a deputy erases their record
 // if this host is removed, so that the disk restores the flows if that removal is undone.
+bool Readers::PrepareReleaseReport(Operation& operation, Holding& holding) {
+  if (holding.has_unwritten_releases && !inventory_.WriteReleases(holding)) return false;
+  operation.reports_uncommitted_release |= holding.uncommitted_release_count > 0;
+  return true;
+}
+
 std::optional<NodeReply> Readers::WaitForDurableRelease(RequestHandle handle,
                                                         Operation& operation) {
   if (!std::exchange(operation.is_committing, true)) {
@@ -419,7 +455,7 @@ std::optional<NodeReply> Readers::AdvanceRead(RequestHandle handle, Operation& o
   if (holding != nullptr && holding->state == HoldingState::kReleased && !has_expired_early) {
     if (!has_record && !outcome.IsFailure(spec))
       return facts_.ExplainError(MakeUnknownOutcomeError(spec));
-    if (!inventory_.FlushReleases(*holding)) return WaitForDurableRelease(handle, operation);
+    if (!PrepareReleaseReport(operation, *holding)) return WaitForDurableRelease(handle, operation);
     return MakeError(ErrorCode::kNotFound,
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
         .value();
@@ -537,7 +573,6 @@ std::optional<NodeReply> Readers::CollectFlows(RequestHandle handle, Operation& 
   FlowData& data = operation.data;
   data.flows.reserve(count);
   PayloadSlicer slicer(manifest.CountAbsentFlows() > 0 ? 1 : std::min(count, 4 * kSliceSize));
-  bool are_releases_durable = false;
   for (size_t& index = operation.next_index; index < end; ++index) {
     const ManifestFlow* flow =
         reads_all ? &manifest.GetFlows()[index] : manifest.FindFlow(operation.flow_ids[index]);
@@ -546,9 +581,9 @@ std::optional<NodeReply> Readers::CollectFlows(RequestHandle handle, Operation& 
       data.flows.push_back({id, flow->attempt.checksum, holding.storage.GetPayload(*flow, slicer)});
       continue;
     }
-    if (flow != nullptr && flow->state == FlowState::kReleased && !are_releases_durable) {
-      are_releases_durable = inventory_.FlushReleases(holding);
-      if (!are_releases_durable) return WaitForDurableRelease(handle, operation);
+    if (flow != nullptr && flow->state == FlowState::kReleased &&
+        !PrepareReleaseReport(operation, holding)) {
+      return WaitForDurableRelease(handle, operation);
     }
     if (flow != nullptr ? flow->state == FlowState::kReleased : is_success) {
       if (reads_all) continue;

@@ -31,6 +31,8 @@ class Readers {
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
   void HandleDisconnect(ClientId client);
+  // Writes the remaining slices of every release that has begun.
+  void FinishReleases();
   void NoteChange(CoflowKey key) { changed_keys_.push_back(key); }
   void HandleRecovery();
   // Returns true if a request may have changed the inventory.
@@ -58,6 +60,9 @@ class Readers {
     CollectionVersion collection_version;  // For which a read's `next_index` and `data` are valid.
     Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
+    bool reports_uncommitted_release = false;
+    std::optional<NodeReply> held_reply;  // Of such a read, until that commit.
+    bool can_send_held_reply = false;
     Time release_time = kNever;  // Unless this host had released the coflow before.
     Time reply_time = kNever;    // Of a release that is committed.
     bool has_searched_outcome = false;
@@ -79,7 +84,10 @@ class Readers {
   std::optional<NodeReply> AdvanceRead(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> CollectFlows(RequestHandle handle, Operation& operation,
                                         Holding& holding, bool is_success);
-  // For a read that would report a release while Inventory::FlushReleases returns false.
+  // Call before a read reports a release of `holding`. Returns false if some are still only in
+  // memory, after it has written a slice of those.
+  bool PrepareReleaseReport(Operation& operation, Holding& holding);
+  // Delays the next such slice until this one is committed.
   std::optional<NodeReply> WaitForDurableRelease(RequestHandle handle, Operation& operation);
   // For a release that is committed.
   void ScheduleReply(CoflowKey key, RequestHandle handle);

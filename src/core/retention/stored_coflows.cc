@@ -369,6 +369,7 @@ void StoredCoflows::ConfirmPeers() {
 }
 
 void StoredCoflows::PrepareShutdown() {
+  readers_.FinishReleases();
   copies_.GetContinuity().LogAllPositions();
   log_.GetStore().RequestSync();
 }
