@@ -203,7 +203,7 @@ Result<> UdpSocket::ReplaceSendSocket(uint8_t port_index) {
   if (!descriptor) {
     if (port_index != 0 || spare_sockets_.empty()) return tl::unexpected(descriptor.error());
     std::swap(socket, spare_sockets_.front());
-    std::ranges::rotate(spare_sockets_, spare_sockets_.begin() + 1);
+    std::rotate(spare_sockets_.begin(), spare_sockets_.begin() + 1, spare_sockets_.end());
     return {};
   }
   if (socket.port == 0) socket.port = SharePort(*descriptor);
