@@ -162,6 +162,12 @@ void SimulatedHost::StartClient() {
 
 void SimulatedHost::ConnectClient() {
   if (!session_) return;
+  if (const Duration delay = std::exchange(connection_delay_, {}); delay > Duration::zero()) {
+    queue_.Schedule(queue_.GetTime() + delay, [this, boot_id = boot_id_, client_id = client_id_] {
+      if (boot_id == boot_id_ && client_id == client_id_) ConnectClient();
+    });
+    return;
+  }
   session_->SetHost(node_id_);
   session_->SetDaemonBootId(boot_id_);
   if (node_) session_->HandleConnect(GetLocalTime());

@@ -88,6 +88,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void LosePower();
   // Starts the daemon, and after LosePower the job too. Fails if the store cannot be recovered.
   Result<> Start();
+  // The client connects this long after the next start of the node, as a paused process would.
+  void DelayNextConnection(Duration delay) { connection_delay_ = delay; }
   void Pause() { is_paused_ = true; }
   void Resume();
   // The daemon pays this multiple of the CPU costs in SimulatedClusterOptions from now on.
@@ -259,6 +261,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   ClientId client_id_ = 0;
   Alarm client_alarm_;
+  Duration connection_delay_{};
   RegistrationLocks registration_locks_;
   bool awaits_renewals_ = false;
   std::unique_ptr<ClientSession> session_;

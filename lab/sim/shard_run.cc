@@ -169,13 +169,15 @@ class ShardRun final : private SimulatedJob, private EventSink {
     }
   }
 
-  // The processes keep running, and no host remembers their records.
+  // The processes keep running, some renew late, and no host remembers their records.
   void RestartAllHosts() {
     cluster_.RunFor(1s);
     fleet_.RecordStableShards();
     restarted_hosts_.clear();
     for (HostId host = 0; host < cluster_.GetOptions().host_count; ++host) {
       cluster_.GetHost(host).Kill();
+      if (sampler_.DrawIndex(3) == 0)
+        cluster_.GetHost(host).DelayNextConnection(Duration(sampler_.DrawIndex(5'000'000'000)));
       const Duration downtime(std::llround(sampler_.DrawLogUniform(1e6, 5e8)));
       cluster_.GetQueue().Schedule(cluster_.GetTime() + downtime,
                                    [this, host] { COFLOW_CHECK(cluster_.GetHost(host).Start()); });
