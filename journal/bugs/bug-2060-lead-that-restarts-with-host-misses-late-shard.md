@@ -10,6 +10,6 @@ Severity: wrong answer
 **Cause.** The loading lead gets the host's new record first, and then loads from a host that has only the earlier one and so awaits nothing yet. `Directory::HandleFrame` dropped that record
 if the new one outranked it. The first simulated attempts passed, because a new record starts with a lower sequence.
 
-**Fix.** The new record says that it [awaits renewals](../directory-absent-and-unknown.md#one-rule). An earlier fix awaited the registrations of the dropped record.
+**Fix.** Until it has loaded, a host awaits the registrations of every record of an earlier incarnation, as it does if the two records arrive in the other order.
 
 **Tests.** `AbsenceTest.LeadThatLoadsAnEarlierIncarnationAfterTheNewOneAwaitsItsRenewals`. Script: `operations/lead_that_restarts_with_host_misses_late_shard`.

@@ -1,6 +1,6 @@
 # K2191: A lead that restarts together with a host reports a late shard of a 0.7.0 library as absent
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the fixes for absent shards and versions.
@@ -13,4 +13,6 @@ The script arranges the order of the records, and hits it in every second restar
 **Cause.** The fix of K1954 deleted `Directory::HandleEarlierIncarnation`, the first fix of K2060, so a loading lead again drops the earlier record. The flag that replaces it needs a lock, which that library does not take.
 The test of K2060 now sets the flag, and so no longer depends on the earlier record.
 
-**Tests.** Script: `operations/old_library_makes_late_shard_absent`.
+**Fix.** That function and the earlier form of the test are back.
+
+**Tests.** `AbsenceTest.LeadThatLoadsAnEarlierIncarnationAfterTheNewOneAwaitsItsRenewals`. Script: `operations/old_library_makes_late_shard_absent`.

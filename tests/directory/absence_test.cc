@@ -243,6 +243,27 @@ TEST_F(AbsenceTest, ShardThatMovesDuringAShortOutageOfTheLeadIsNotAbsent) {
   }
 }
 
+// K2165. The lead hears only machine 2, which has no other record at the lead's first pull.
+TEST_F(AbsenceTest, LoadWithoutALoadedSourceEndsWithAFreshPull) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    network.emplace(AddressedNetworkOptions{.seed = seed, .listed_count = 2});
+    Serve(0, {0});
+    network->RunFor(300ms);
+    network->is_blocked = [](size_t from, size_t to) { return (from < 2) != (to < 2); };
+    network->AddMachine().Join(&GetMachine(0));
+    Machine& lead = network->AddMachine();
+    lead.Join(&GetMachine(2));
+    network->RunFor(10ms);
+    Isolate(3);
+    network->RunFor(1500ms);
+    network->is_blocked = [](size_t from, size_t to) {
+      return std::max(from, to) == 3 && std::min(from, to) != 2;
+    };
+    ASSERT_TRUE(network->RunUntil([&] { return lead.GetNode().ListDirectory(0).is_loaded; }, 5s));
+    EXPECT_TRUE(GetView(lead).contains(GetMachine(0).GetAddress())) << "seed " << seed;
+  }
+}
+
 // K2160.
 TEST_F(AbsenceTest, LeadThatHasBeenPausedKnowsThatItsDirectoryIsOutdated) {
   Start({.listed_count = 3});
@@ -300,7 +321,6 @@ TEST_F(AbsenceTest, LeadThatLoadsAnEarlierIncarnationAfterTheNewOneAwaitsItsRene
   Machine& lead = GetMachine(0);
   for (const size_t index : {0, 1}) GetMachine(index).Kill();
   GetMachine(1).StartListed();
-  SetPendingRenewals(1, PendingRenewals::kWithShardIds);
   network->RunFor(1200ms);
   // The changes make the new record outrank the earlier one.
   for (size_t count = 2; count < 8; ++count, network->RunFor(50ms)) Serve(1, MakeShardIds(count));
@@ -311,8 +331,8 @@ TEST_F(AbsenceTest, LeadThatLoadsAnEarlierIncarnationAfterTheNewOneAwaitsItsRene
   ASSERT_TRUE(network->RunUntil([&] { return lead.ListHosts().size() == 3; }, 1s));
   network->is_blocked = nullptr;
   network->RunFor(1s);
+  ExpectShardError(lead, kUnservedShard, ErrorCode::kNotFound);
   ExpectShardError(lead, 20, ErrorCode::kUnavailable);
-  SetPendingRenewals(1, PendingRenewals::kNone);
   network->RunFor(30s);
   ExpectShardError(lead, 20, ErrorCode::kNotFound);
 }

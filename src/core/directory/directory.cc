@@ -237,13 +237,23 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
       table_.AddLostRecord(frame, std::move(*bytes));
     return;
   }
-  if (stored == nullptr || !is_pushed) return;
+  if (stored == nullptr) return;
+  if (!IsLoaded() && frame.size > 0 && stored->version.boot_id != frame.version.boot_id)
+    HandleEarlierIncarnation(frame);
+  if (!is_pushed) return;
   if (stored->version == frame.version) {
     // The load has brought it first, and has not passed it on.
     pusher_.QueueRecord(frame.host, origin.peer);
   } else if (frame.host == origin.peer && frame.part_index == 0) {
     CorrectPeer(origin.peer, frame.version);
   }
+}
+
+// Its sender has not seen the restart, and so has no awaited renewals to send.
+void Directory::HandleEarlierIncarnation(const RecordFrame& frame) {
+  const std::optional<std::vector<std::byte>> bytes = transport_.AssembleRecord(frame);
+  if (const std::optional<HostRecord> record = bytes ? DecodeHostRecord(*bytes) : std::nullopt)
+    table_.AwaitRenewals(frame.host, record->registrations, services_.now + kRenewalTimeout);
 }
 
 void Directory::HandleAwaitedRenewals(const RecordFrame& frame) {

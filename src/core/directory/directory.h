@@ -129,6 +129,8 @@ class Directory {
   void ExpectHost(HostId host);
   // Sends digests to a few hosts of the cluster file that may still be inactive.
   void ActivateListedHosts();
+  // For a record that arrives during the load, after that of its host's later incarnation.
+  void HandleEarlierIncarnation(const RecordFrame& frame);
   void HandleAwaitedRenewals(const RecordFrame& frame);
   // Learns from a record with this host's id what an earlier incarnation has served.
   void HandleOwnRecord(const RecordVersion& version, Bytes bytes);

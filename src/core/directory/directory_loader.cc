@@ -118,7 +118,15 @@ void DirectoryLoader::RunRound() {
   if (std::exchange(is_first_round_, false)) is_founder_ = is_joiner && !awaits_seed_;
   if (sources_.empty() && !is_joiner) return Search();
   const Duration age = services_.now - start_time_;
-  if (age >= kSearchTimeout && HaveAllStartedTogether()) return SetState(LoadState::kLoaded);
+  if (age >= kSearchTimeout && !is_last_pull_ && HaveAllStartedTogether()) {
+    // A joiner knows its members only from its source, which may have had few at the first pull.
+    const auto source = std::ranges::find_if(sources_, [&](const Source& item) {
+      return item.response_time + kSilentSourceTimeout > services_.now;
+    });
+    if (!is_joiner || source == sources_.end()) return SetState(LoadState::kLoaded);
+    StartPull(source->host);
+    is_last_pull_ = true;
+  }
   if (is_founder_ || age >= kMaxLoadingTime ||
       (!IsPullAdvancing() && age >= (has_pulled_ ? kUnloadedSourceTimeout : kSearchTimeout))) {
     SetState(LoadState::kPartial);
@@ -152,6 +160,7 @@ bool DirectoryLoader::IsPullAdvancing() const {
 
 void DirectoryLoader::StartPull(HostId host) {
   pull_source_ = host;
+  is_last_pull_ = false;
   puller_.StartPull(host, ~BucketSet{0}, /*accepts_lost_records=*/true);
 }
 
@@ -170,7 +179,9 @@ void DirectoryLoader::HandlePage(HostId peer, const RecordPageFrame& frame) {
 void DirectoryLoader::HandlePullEnd(PullResult result) {
   if (std::exchange(pull_source_, kUnknownHost) == kUnknownHost) return;
   has_pulled_ |= result != PullResult::kFailed;
-  if (result == PullResult::kComplete) SetState(LoadState::kLoaded);
+  const bool was_last = std::exchange(is_last_pull_, false);
+  if (result == PullResult::kComplete || (was_last && result != PullResult::kFailed))
+    SetState(LoadState::kLoaded);
 }
 
 void DirectoryLoader::SetState(LoadState state) {

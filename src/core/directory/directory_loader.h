@@ -73,6 +73,7 @@ class DirectoryLoader {
   HostId pull_source_ = kUnknownHost;  // While a pull of the load runs.
   Duration round_interval_{};          // 0 until the first round with sources.
   bool has_pulled_ = false;            // All records of some source have arrived.
+  bool is_last_pull_ = false;  // All sources have started together, so this pull ends the load.
   bool is_first_round_ = true;
   bool is_founder_ = false;  // A joiner that has started without a seed.
   bool awaits_seed_ = false;
