@@ -148,8 +148,8 @@ Holding replies for a share of the timeout gave nothing to a caller that stops a
 Both rows were wrong for some trees in every query: a slow sibling that needs a version failed (K1963, U35), and a caller that stops early got nothing although every host had the version (K1964).
 While a sibling has not replied, the lead has the same inputs whether or not it can follow. A released reply cannot be taken back, so no fixed wait suits both.
 
-The earlier gathers of the service are the only evidence, and `SiblingHistory` keeps it for 15 s. After a conflict that the short wait would have missed, the lead waits for half of the timeout.
-After a complete gather in which all hosts had the version, and without a conflict, it waits only briefly for that choice too. The table holds for a lead without evidence.
+The earlier gathers of the service are the only evidence. For 15 s after a conflict that the short wait would have missed, the lead waits for half of the timeout.
+The reverse, a short wait after a gather in which all hosts had the version, was undone: the next gather can call other hosts, and then failed (K2190).
 
 ## Members of 0.6.0
 

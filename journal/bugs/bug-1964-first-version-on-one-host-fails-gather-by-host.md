@@ -14,6 +14,6 @@ kind into an error, instead of repeating the call with the binding that all host
 **Fix.** A host that could also answer without a version says so, and its reply is held until the others agree. One that has no version overrules it, also from another branch of the tree.
 The cost: while hosts have both, such gathers deliver their replies together, and run twice until every host has the version.
 
-Once every host has it, only [the first query](../tree-version.md#slow-siblings) still holds its replies for a slow aggregator.
+A slow aggregator also delays the others' replies; [an attempt](../tree-version.md#slow-siblings) to end that failed.
 
 **Tests.** `VersionDeploymentTest.KnownBugAHostWithBoth*`, `VersionDeploymentTest.AGatherByHostUsesNoVersion*`. Script: `operations/first_version_on_one_host_fails_gather_by_host`.

@@ -1,6 +1,6 @@
 # K2190: A gather of only upgraded hosts fails the next gather by host of that service
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes for absent shards and versions.
@@ -13,4 +13,6 @@ a query of both fails with `kNotFound`, although its timeout is 5 s and no fault
 **Cause.** The fix of the remainder of [K1964](bug-1964-first-version-on-one-host-fails-gather-by-host.md). `SiblingHistory::RecordPartialAgreement` takes the hosts of one gather for all hosts of the service.
 `Gather::GetCommitTime` then releases the next gather's versioned reply after 20 ms, and the later unversioned reply becomes an error.
 
-**Tests.** Script: `operations/narrower_gather_fails_gather_by_host`.
+**Fix.** That part is undone, since a failed query is worse than a delayed reply.
+
+**Tests.** `VersionDeploymentTest.AGatherOfOnlyVersionedHostsDoesNotShortenTheWaitOfTheNext`. Script: `operations/narrower_gather_fails_gather_by_host`.

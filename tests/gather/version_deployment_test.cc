@@ -272,24 +272,35 @@ TEST_F(VersionDeploymentTest, ASlowSiblingAvoidsTheVersionOfADeadHostAfterOneQue
   EXPECT_LE(failure_count, 1);
 }
 
-// K1964, with an expected failure as above.
-TEST_F(VersionDeploymentTest, KnownBugAHostWithBothKindsOfRegistrationsDelaysTheFirstQuery) {
+// The remainder of K1964, with an expected failure as above.
+TEST_F(VersionDeploymentTest, KnownBugAHostWithBothKindsOfRegistrationsDelaysEarlyReplies) {
   for (const char* version : {"", "v1"}) StartLeaf(kLeafHost, {.version = version});
   StartAggregators("v1");
   list_steps = [](uint64_t partition) {
     return std::vector<Step>{{AddressByHost(MakeServiceRequest(kTestService, {partition}))}};
   };
-  const auto has_early_reply = [&] {
-    cluster->GetHost(2).Pause();
-    Observation& seen = Launch(MakeServiceRequest("aggregate", {0, 1}));
-    cluster->RunFor(50ms);
-    const bool has_reply = seen.results.contains(0);
-    cluster->GetHost(2).Resume();
-    EXPECT_EQ(Finish(seen).results.size(), 2);
-    return has_reply;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_early_reply()), "has_early_reply");
-  EXPECT_TRUE(has_early_reply());
+  cluster->GetHost(2).Pause();
+  Observation& seen = Launch(MakeServiceRequest("aggregate", {0, 1}));
+  cluster->RunFor(50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seen.results.contains(0)), "results");
+  EXPECT_TRUE(Finish(seen).results.contains(0));
+}
+
+// K2190.
+TEST_F(VersionDeploymentTest, AGatherOfOnlyVersionedHostsDoesNotShortenTheWaitOfTheNext) {
+  for (const char* version : {"", "v1"}) StartLeaf(kLeafHost, {.version = version});
+  StartLeaf(kOtherLeafHost, {}).handler_time = 50ms;
+  StartAggregators("v1");
+  GatherRequest request = MakeServiceRequest("aggregate", {0});
+  request.timeout = 5s;
+  for (const HostId second_host : {kLeafHost, kOtherLeafHost}) {
+    list_steps = [second_host](uint64_t /*partition*/) {
+      GatherRequest nested = AddressByHost(MakeServiceRequest(kTestService, {0, 1}));
+      nested.shards = {{kLeafHost}, {second_host}};
+      return std::vector<Step>{{nested}};
+    };
+    EXPECT_EQ(RunQuery(request).versions, Versions(2, second_host == kLeafHost ? "v1" : ""));
+  }
 }
 
 // K1969.

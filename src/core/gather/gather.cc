@@ -19,6 +19,8 @@ constexpr Duration kMinTentativeTime = 20ms;
 constexpr uint64_t kMaxTentativeBytes = 16 << 20;
 // For how long a service gets no partial version after one has been overruled too late.
 constexpr Duration kPartialVersionBackoff = 15s;
+// For how long a service's gathers wait longer after a sibling has contradicted a released reply.
+constexpr Duration kLateConflictLifetime = 15s;
 
 Duration GetCallTime(const ReplyFrame& frame) {
   return frame.queue_time_us * 1us + frame.handler_time_us * 1us;
@@ -304,10 +306,8 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
         services_.now + std::max(GetAge(), std::min(request_.timeout / 8, kMinTentativeTime));
   }
   if (*verdict == GatherVersion::Verdict::kAccept) return true;
-  if (version_.GetTentativeFinality() >= VersionFinality::kPartial ||
-      services_.now >= tentative_expiry_) {
-    history_->GetSiblingHistory().RecordConflict(services_.now);
-  }
+  if (services_.now >= tentative_expiry_)
+    history_->SetLateConflictExpiry(services_.now + kLateConflictLifetime);
   if (version_.GetTentativeFinality() >= VersionFinality::kPartial &&
       GetAge() > request_.timeout / 2)
     history_->SetPartialVersionTime(services_.now + kPartialVersionBackoff);
@@ -327,10 +327,11 @@ bool Gather::AcceptVersion(Shard& shard, HostId peer, const ReplyFrame& frame) {
 
 Time Gather::GetCommitTime() const {
   if (phase_ == Phase::kEnded || delivered_bytes_ > kMaxTentativeBytes) return Time::min();
-  const bool is_partial = version_.GetTentativeFinality() == VersionFinality::kPartial;
-  const Time latest_time =
-      is_partial ? request_.deadline - request_.timeout / 4 : GetStartTime() + request_.timeout / 2;
-  return history_->GetSiblingHistory().ExpectsConflict(services_.now, is_partial)
+  // A later sibling may be unable to follow.
+  if (version_.GetTentativeFinality() == VersionFinality::kPartial)
+    return request_.deadline - request_.timeout / 4;
+  const Time latest_time = GetStartTime() + request_.timeout / 2;
+  return services_.now < history_->GetLateConflictExpiry()
              ? latest_time
              : std::min(tentative_expiry_, latest_time);
 }
@@ -779,8 +780,6 @@ bool Gather::Poll() {
       services_.environment.SendReply(handle_, GatherProgress{.update = progress_.update});
     }
     const bool is_complete = miss_reason_ == MissReason::kNone;
-    if (is_complete && version_.GetTentativeFinality() == VersionFinality::kPartial)
-      history_->GetSiblingHistory().RecordPartialAgreement(services_.now);
     progress_.update = {.status = is_complete ? Status::kComplete : Status::kMissed,
                         .miss_reason = miss_reason_};
     progress_.report_time = services_.now;

@@ -5,7 +5,6 @@
 
 #include "core/gather/budgets.h"
 #include "core/gather/queue_time_average.h"
-#include "core/gather/sibling_history.h"
 #include "core/services.h"
 
 namespace coflow {
@@ -79,7 +78,9 @@ class ServiceHistory {
   LatencyEstimator& GetArrivalDelay() { return arrival_delay_; }
   QueueTimeAverage& GetQueueTime() { return queue_time_; }
   FailoverBudget& GetFailoverBudget() { return failover_budget_; }
-  SiblingHistory& GetSiblingHistory() { return sibling_history_; }
+  // Before this time, its gathers hold provisional replies for as long as a second run would fit.
+  [[nodiscard]] Time GetLateConflictExpiry() const { return late_conflict_expiry_; }
+  void SetLateConflictExpiry(Time time) { late_conflict_expiry_ = time; }
   HedgeBudget& GetHedgeBudget() { return hedge_budget_; }
   // Before this time, its calls have SharedTree::forbids_partial_version.
   [[nodiscard]] Time GetPartialVersionTime() const { return partial_version_time_; }
@@ -87,7 +88,7 @@ class ServiceHistory {
 
  private:
   Time partial_version_time_ = Time::min();
-  SiblingHistory sibling_history_;
+  Time late_conflict_expiry_ = Time::min();
   QueueTimeAverage queue_time_;
   FailoverBudget failover_budget_;
   HedgeBudget hedge_budget_;
