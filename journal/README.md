@@ -77,6 +77,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Overload: why daemons collapsed, and the retransmission limiter](overload.md)
 - [Baseline schedulers](baselines.md)
 - [Where the port time goes](port-time.md)
+- [A job above its capacity](client-overload.md)
 - [An overloaded 10 Gbps port](full-fast-port.md)
 
 ## Transport

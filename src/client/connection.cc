@@ -485,7 +485,7 @@ void DaemonConnection::AcceptSubmissions() {
       session_.Submit(time, request_id, std::move(*request), std::move(handler), was_sent);
     }
     was_submission_sent_ = false;
-    if (is_gather) gather_queue_.RecordAcceptance();
+    if (is_gather) gather_queue_.RecordAcceptance(time);
     backlog_bytes_ -= estimated_bytes;
   });
 }

@@ -10,6 +10,7 @@ constexpr int kOverloadWaitsPerTimeout = 16;
 constexpr size_t kMinOverloadWindowSize = 32;
 constexpr double kMaxWeightFactor = 4;
 constexpr double kWeightWindow = 1024;
+constexpr Duration kSendIntervalLifetime = std::chrono::seconds(1);
 constexpr Duration kMinRoomPollInterval = std::chrono::microseconds(250);
 constexpr Duration kMaxRoomPollInterval = std::chrono::milliseconds(20);
 
@@ -40,6 +41,11 @@ void GatherQueue::RecordSubmission(Time now) {
   if (waiting_count_++ == 0) oldest_time_.store(now, std::memory_order_relaxed);
 }
 
+void GatherQueue::RecordAcceptance(Time submission_time) {
+  if (entries_.empty()) oldest_time_.store(submission_time, std::memory_order_relaxed);
+  --waiting_count_;
+}
+
 bool GatherQueue::TryTakeRoom() {
   if (!entries_.empty() || room_ == 0) return false;
   --room_;
@@ -48,6 +54,7 @@ bool GatherQueue::TryTakeRoom() {
 
 void GatherQueue::AddEntry(Time now, Entry entry) {
   if (entries_.empty()) {
+    if (now - send_time_ > kSendIntervalLifetime) send_interval_ = kInitialSendInterval;
     sample_start_time_ = send_time_ = now;
     sample_count_ = 0;
   }

@@ -27,15 +27,15 @@ class GatherQueue {
     std::vector<uint64_t> refused_ids;  // They have waited for half of their timeout.
   };
 
-  // These four run on any thread. A gather counts as waiting from its submission until the loop's
+  // These three run on any thread. A gather counts as waiting from its submission until the loop's
   // thread has accepted it, and then while it is in the queue.
   [[nodiscard]] bool ShouldRefuse(const GatherRequest& gather);
   void RecordSubmission(Time now);
-  void RecordAcceptance() { --waiting_count_; }
   // False if a new gather must pass through the loop's thread.
   [[nodiscard]] bool CanBypass() const { return !has_entries_ && waiting_count_ < kWindowSize; }
 
   // The rest runs on the loop's thread.
+  void RecordAcceptance(Time submission_time);
   [[nodiscard]] bool IsEmpty() const { return entries_.empty(); }
   // True if a gather may be sent at once, with room that the last TakeBatch has left.
   bool TryTakeRoom();
@@ -49,15 +49,17 @@ class GatherQueue {
   void Clear();
 
  private:
+  // Too low an estimate costs only the later refusal of a gather that has waited.
+  static constexpr Duration kInitialSendInterval = std::chrono::microseconds(2);
+
   void RecordSentGathers(Time now, size_t count);
 
   std::atomic<size_t> waiting_count_ = 0;
   std::atomic<bool> has_entries_ = false;
   std::atomic<bool> is_overloaded_ = false;  // From a refusal until the queue stays empty.
   std::atomic<Time> batch_time_{};
-  std::atomic<Time> oldest_time_{};  // Of the waiting gathers.
-  std::atomic<Duration> send_interval_ =
-      Duration(std::chrono::microseconds(2));  // While some wait.
+  std::atomic<Time> oldest_time_{};                             // Of the waiting gathers.
+  std::atomic<Duration> send_interval_ = kInitialSendInterval;  // While some wait.
   std::atomic<double> mean_weight_ = 1;
 
   absl::btree_map<uint64_t, Entry> entries_;  // By request id, which is their order.

@@ -23,7 +23,7 @@ class GatherQueueTest : public testing::Test {
     if (queue_.ShouldRefuse(gather)) return false;
     queue_.RecordSubmission(now_);
     queue_.AddEntry(now_, {++last_id_, now_, gather});
-    queue_.RecordAcceptance();
+    queue_.RecordAcceptance(now_);
     return true;
   }
   Outcome RunSteps(int step_count, size_t submitted_count, size_t room = kCapacity) {
@@ -65,6 +65,22 @@ TEST_F(GatherQueueTest, BurstsAfterAnOverloadAreNotRefused) {
     EXPECT_EQ(RunSteps(1, 80 * kCapacity).refused_count, 0);
     EXPECT_EQ(RunSteps(99, 0).refused_count, 0);
   }
+}
+
+TEST_F(GatherQueueTest, BurstIsNotJudgedByTheRateOfAnEarlierOverload) {
+  RunSteps(2000, 2, /*room=*/1);
+  RunSteps(2000, 0);
+  EXPECT_EQ(RunSteps(1, 40 * kCapacity).refused_count, 0);
+}
+
+TEST_F(GatherQueueTest, AcceptedGathersDoNotAgeTheWaitingOnes) {
+  queue_.RecordSubmission(now_);
+  for (int step = 0; step < 1000; ++step, now_ += 1ms) {
+    queue_.RecordSubmission(now_);
+    queue_.RecordAcceptance(now_ - 1ms);
+  }
+  for (size_t count = 0; count < GatherQueue::kWindowSize; ++count) queue_.RecordSubmission(now_);
+  EXPECT_TRUE(Submit());
 }
 
 TEST_F(GatherQueueTest, ShortPauseOfTheNodeRefusesNothing) {
