@@ -36,6 +36,25 @@ Simulator, one seed, `tests/promises/control_traffic_test.cc`. Each figure is th
 The cells of 2,000 hosts are from intermediate versions of this change. The target is 500, so the last one misses it (K1951). In the first seconds of a
 pause, each asker still sends about 20 datagrams.
 
+After the fixes of K1950 and K1975, in packets a second. The daemons ran on one busy machine, once each, with `tests/reproductions/fleet/slow_host_gets_few_packets.py --hosts 400`.
+
+| Case | 200 simulated hosts | 2,000 | 400 daemons | The daemons 10 s and 20 s after the fault |
+|---|---|---|---|---|
+| First start, paused | 199 | 182 | 254 | 0, 3 |
+| First start, limited | 2 | **387** | 5 | 4, 4 |
+| Idle, paused | 18 | 12 | 30 | 7, 8 |
+| Idle, limited | 9 | 8 | 12 | 7, 8 |
+| Shuffle, paused | 204 | **343** | 311 | 8, 9 |
+| Shuffle, limited | 460 | **1,165** | **627** | **549**, 8 |
+
+The bold figures miss a target: 500, at most 1.5 times the smaller fleet's rate, or idle after 10 s. In the first, the small fleet has finished its start before the measurement, and the large one has not.
+The 549 may include the shuffle's end and its releases, which was not examined.
+
+P3 held on the wire in the six scripts named `*priority_split`, and in 500 seeds of the fault campaign, 150 of them with long outages; the longest took 95 ms to converge.
+After congestion it is tested only in the simulator.
+
+Two leads needed no change. A stalled transfer's Grants pass the limiter, and the others follow a datagram of their sender. `Threshold` and `Outlier` frames ride on datagrams that are sent anyway, and thresholds [no longer circulate](bugs/bug-2045-threshold-circulates-after-expiry.md).
+
 ## What failed
 
 - One late Pong as the evidence of a queue. After a pause of 3 s it delayed the witness search by 6 s. One sample now counts as at most 100 ms.

@@ -23,4 +23,4 @@ None was kept. The last two delay the repair after a slow host dies, and start n
 **What remains** The queue drains only if heartbeats are about 20 s apart, which would triple the time in which a second disk's loss destroys a flow.
 A few hosts could instead monitor each host, and tell the others of its silence.
 
-**Tests** `DISABLED_Large/SlowHostTrafficTest.Shuffle/1`, which fails, and is too large for CI.
+**Tests** `DISABLED_Large/SlowHostTrafficTest.Shuffle/1`, which fails, and is too large for CI. `fleet/slow_host_gets_few_packets.py` is expected to fail, with about 630 packets a second from 400 daemons.

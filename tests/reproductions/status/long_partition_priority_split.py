@@ -37,8 +37,12 @@ def run_scenario(context):
     start_time = time.monotonic()
     spec = lead.create_spec(1, flows, timeout=TIMEOUT, finish_late=True)
     watch = WatchRecorder(lead.open_and_watch(spec, flows))
-    for sender, receiver in PAIRS:
-        cluster.connect_client(sender).send(spec, sender, payload, receiver)
+
+    def send_flows():
+        for sender, receiver in PAIRS:
+            cluster.connect_client(sender).send(spec, sender, payload, receiver)
+
+    send_flows()
     wait_until(lambda: watch.get_last_status() == "admitted", 6, "the coflow is admitted")
     time.sleep(0.5)
 
@@ -50,6 +54,7 @@ def run_scenario(context):
     time.sleep(start_time + TIMEOUT + (18 if context.is_control else 68) - time.monotonic())
     capture = PayloadCapture()
     cluster.unblock_pairs(data_pairs)
+    send_flows()  # The first ones have ended with outcome_unknown.
     time.sleep(2)
     heal_time = cluster.heal_partitions()
     time.sleep(2.5)
