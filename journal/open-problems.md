@@ -38,6 +38,7 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
 - `recover`, and the discard of a table that no set names, visit the whole table in one iteration of the event loop.
 - The simulated operator never lifts a quarantine, and no campaign has a single host.
 - The [directory id](directory-id.md) is untested on NFS, ZFS, F2FS and FUSE.
+- A `Release` during its host's catch-up is still exposed to the rollback of [K2170](bugs/bug-2170-rollback-during-removal-undoes-last-release.md). A restarted receiver whose lead is lost, and to which no `Send` waits, holds a `Read` for [the whole timeout](bugs/bug-2102-restarted-receiver-prolongs-send.md).
 - A drain names the missing voters of a silent host, but not those of a running one that has lost its quorum.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
