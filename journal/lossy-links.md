@@ -16,3 +16,10 @@ Each cell is the mean percentage on time of seeds 1 to 3, which also guided the 
 
 Flapping had not regressed, and neither had 2% loss on all hosts. Loss on some hosts had, for two reasons: [K2130](bugs/bug-2130-lossy-host-postpones-its-retries.md) and
 [K2131](bugs/bug-2131-random-loss-limits-an-uneven-load.md). I first suspected the retry budget, but lifting it changed at most 3 points.
+
+## Wide stored coflows
+
+These [lose up to 4 points](stored-flow-cost.md#wide-coflows-on-slow-machines) with a round trip of 3 ms. On 128 hosts, shuffles of 48 by 4 flows now match 0.7.0 at 2% and 8% loss, and so do fan-outs to 64 receivers at 2%.
+At 8% the fan-outs have 67.2% on time against 70.1% (8 seeds), and with `--loss` 66.1% against 67.7% (12 seeds, each with a deviation of 1.8). Before the fixes of K1975 and K2131, the latter was 67.5%.
+
+Faster repeats of an Offer or a Report gained nothing. Without any of the rules for wide coflows, the 67.2% became 68.1%. So no single rule explains the loss, and none was changed.
