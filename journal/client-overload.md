@@ -16,6 +16,32 @@ All of those queues but one are now short, and that one refuses by time.
 | Refusals | An iteration of the client's thread delivers a slice of them. Past 512 undelivered ones, each submission sleeps for 0.2 ms |
 | An embedded node | Takes its job's requests in the time slice of a socket's client |
 
+## Results
+
+One run of `stress/one_job_exceeds_its_capacity.py`, as processes on 20 CPUs of a machine with a load average above 100. The capacity is that of a closed loop of 128 gathers, which an open
+one can exceed. The targets are 70% complete, and 99% of another user's gathers on time. Nothing was refused 2 s after the end. Before the change, both cases with two shards completed nothing at 5 times,
+and the other user had 0% on time at the embedded node.
+
+| Job | Times the capacity | Capacity a second | Offered a second | Complete, % of the capacity | Other user on time, % |
+|---|---|---|---|---|---|
+| Embedded, 2 shards | 2 | 23,494 | 50,062 | 48 | 100.0 |
+| Embedded, 2 shards | 5 | 22,372 | 85,135 | 62 | 100.0 |
+| Embedded, 2 shards | 10 | 23,513 | 94,507 | 56 | 100.0 |
+| Embedded, 24 shards | 2 | 5,937 | 11,804 | 85 | 95.0 |
+| Embedded, 24 shards | 5 | 5,101 | 23,367 | 62 | 96.8 |
+| Embedded, 24 shards | 10 | 6,140 | 50,072 | 54 | 99.7 |
+| `coflowd`, 2 shards | 2 | 24,556 | 50,970 | 145 | 100.0 |
+| `coflowd`, 2 shards | 5 | 28,365 | 139,296 | 140 | 100.0 |
+| `coflowd`, 2 shards | 10 | 27,692 | 128,875 | 112 | 99.3 |
+| `coflowd`, 24 shards | 2 | 6,065 | 12,303 | 80 | 99.8 |
+| `coflowd`, 24 shards | 5 | 6,548 | 28,216 | 81 | 100.0 |
+| `coflowd`, 24 shards | 10 | 5,941 | 69,735 | 76 | 99.4 |
+
+**Embedded nodes miss the targets.** Their one thread also delivers every refusal. With two shards, the sleep in `GatherAsync` keeps the job from offering 10 times its capacity.
+
+With 500 paused callers (`stress/many_paused_callers.py`), the daemon used to exit at its memory limit. In four runs it now grew by 268 to 307 MiB, against the script's limit of 296 for a quota of 256, and in three instrumented ones by
+294 to 353. The other user had 92% to 100% on time, and 95% beside callers that did not pause. What exceeds the quota is not diagnosed.
+
 ## What failed
 
 All figures are single runs of `stress/one_job_exceeds_its_capacity.py` at 5 times the capacity, as processes on one machine with a load average of 45 to 130.

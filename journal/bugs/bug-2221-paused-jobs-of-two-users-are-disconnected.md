@@ -1,6 +1,6 @@
 # K2221: A paused job within its user's limit is disconnected because another user's job pauses
 
-Status: open
+Status: fixed
 Severity: failed queries (regression since 0.7.0)
 
 **Found by** the independent, model-run test of the fixes for overloads and clients. Release 0.7.0 does not have it.
@@ -11,4 +11,6 @@ The [limits](../../docs/gather.md#limits) name only 96 MiB for each user, and th
 **Cause** `ClientServer::HasExcessUnreadBytes` also applies a total of half of `memory_quota_bytes`, 128 MiB, to each user above an equal part of it. A client pauses only after 64 MiB, so two paused
 clients exceed that total. The manual does not state it. From a reading of the code, idle users count in the equal part too.
 
-**Tests** `clients/paused_jobs_of_two_users_are_disconnected`, which is expected to fail.
+**Fix** The total is four times a user's limit, and the manual states it. Past it, idle users still count in the equal part.
+
+**Tests** `clients/paused_jobs_of_two_users_are_disconnected`.

@@ -1,6 +1,6 @@
 # K2222: A gather's wait in its client's queue is reported as `callback_delay`
 
-Status: open
+Status: fixed
 Severity: wrong answer (regression)
 
 **Found by** the independent, model-run test of the fixes for overloads and clients. Release 0.7.0 does not have it.
@@ -11,4 +11,6 @@ The [manual](../../docs/gather.md#reply-timings) defines the two the other way a
 **Cause** From a reading of the code: `GatherQueue::TakeBatch` shortens `timeout`, and the node takes `deadline - timeout` for the start. The client then attributes the missing time to the callback.
 The node records the same start and timeout for `coflow explain`.
 
-**Tests** `clients/queued_gather_reports_callback_delay`, which is expected to fail.
+**Fix** The session adds the wait to each reply's `request_delay`. `coflow explain` still shows the gather from its arrival at the node, with the timeout that it had left.
+
+**Tests** `ClientTest.WaitInTheClientCountsAsRequestDelay`, and `clients/queued_gather_reports_callback_delay`.

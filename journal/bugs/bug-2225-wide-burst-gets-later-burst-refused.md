@@ -1,6 +1,6 @@
 # K2225: After a burst of wide gathers, an idle client refuses a burst of narrow ones
 
-Status: open
+Status: fixed
 Severity: failed queries (regression since 0.7.0)
 
 **Found by** the independent, model-run test of the fixes for overloads and clients. Release 0.7.0 does not have it.
@@ -10,4 +10,6 @@ About 470 end as `kRefused`, in five of six runs. A new client completes the sam
 
 **Cause** From a reading of the code: `GatherQueue::send_interval_` changes only while gathers wait, and never expires. `ShouldRefuse` thus predicts the wait of narrow gathers from the time that the wide ones took.
 
-**Tests** `clients/wide_burst_gets_later_burst_refused`, which is expected to fail.
+**Fix** The estimate expires once the queue has been empty for a second.
+
+**Tests** `GatherQueueTest.BurstIsNotJudgedByTheRateOfAnEarlierOverload`, and `clients/wide_burst_gets_later_burst_refused`.

@@ -318,7 +318,7 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
                          !std::holds_alternative<RetireRequest>(request) && !may_be_deferred &&
                          (supports_shard_ids_ || !NeedsShardIdSupport(request)) &&
                          (!is_gather || (!must_queue && CountGatherRoom(1) > 0));
-  if (is_gather) gather_queue_.RecordSubmission(now);
+  if (is_gather) gather_queue_.RecordSubmission(now, is_direct);
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
   if (is_direct && has_writer) WriteRequest(request_id, request);
   if (is_direct && is_local) {
@@ -485,7 +485,7 @@ void DaemonConnection::AcceptSubmissions() {
       session_.Submit(time, request_id, std::move(*request), std::move(handler), was_sent);
     }
     was_submission_sent_ = false;
-    if (is_gather) gather_queue_.RecordAcceptance(time);
+    if (is_gather) gather_queue_.RecordAcceptance(time, was_sent);
     backlog_bytes_ -= estimated_bytes;
   });
 }
@@ -554,6 +554,7 @@ void DaemonConnection::SendQueuedGathers() {
   GatherQueue::Batch batch =
       gather_queue_.TakeBatch(now, CountGatherRoom(GatherQueue::kWindowSize), max_count);
   for (size_t count = 0; GatherQueue::Entry & entry : batch.due_entries) {
+    session_.RecordGatherWait(entry.request_id, entry.age);
     if (local_node_) {
       local_node_->Enqueue(entry.request_id, std::move(entry.request));
       continue;

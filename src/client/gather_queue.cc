@@ -29,7 +29,10 @@ bool GatherQueue::ShouldRefuse(const GatherRequest& gather) {
   const double weight_factor = std::clamp(gather.weight / mean_weight_, 0.5, kMaxWeightFactor);
   const auto max_wait =
       is_overloaded_ ? gather.timeout * weight_factor / kOverloadWaitsPerTimeout : 1.0 * burst_wait;
-  if (send_interval_.load() * static_cast<int64_t>(count) <= max_wait &&
+  const Duration interval = now - batch_time_.load() > kSendIntervalLifetime
+                                ? kInitialSendInterval
+                                : send_interval_.load();
+  if (interval * static_cast<int64_t>(count) <= max_wait &&
       now - oldest_time_.load() <= burst_wait) {
     return false;
   }
@@ -37,13 +40,17 @@ bool GatherQueue::ShouldRefuse(const GatherRequest& gather) {
   return true;
 }
 
-void GatherQueue::RecordSubmission(Time now) {
-  if (waiting_count_++ == 0) oldest_time_.store(now, std::memory_order_relaxed);
+void GatherQueue::RecordSubmission(Time now, bool was_sent) {
+  if (was_sent) {
+    ++unaccepted_sent_count_;
+  } else if (waiting_count_++ == 0) {
+    oldest_time_.store(now, std::memory_order_relaxed);
+  }
 }
 
-void GatherQueue::RecordAcceptance(Time submission_time) {
-  if (entries_.empty()) oldest_time_.store(submission_time, std::memory_order_relaxed);
-  --waiting_count_;
+void GatherQueue::RecordAcceptance(Time submission_time, bool was_sent) {
+  if (!was_sent && entries_.empty()) oldest_time_.store(submission_time, std::memory_order_relaxed);
+  --(was_sent ? unaccepted_sent_count_ : waiting_count_);
 }
 
 bool GatherQueue::TryTakeRoom() {
@@ -95,7 +102,8 @@ GatherQueue::Batch GatherQueue::TakeBatch(Time now, size_t room, size_t max_coun
       batch.refused_ids.push_back(entry.request_id);
     } else if (batch.due_entries.size() < room) {
       // The node would take this wait for a queue that its shedding can shorten.
-      gather.timeout = std::min(gather.timeout, gather.deadline - now);
+      entry.age = std::max(gather.timeout - (gather.deadline - now), Duration::zero());
+      gather.timeout -= entry.age;
       batch.due_entries.push_back(std::move(entry));
     } else {
       break;

@@ -21,21 +21,24 @@ class GatherQueue {
     uint64_t request_id = 0;
     Time queue_time;
     ClientRequest request;
+    Duration age{};  // In a Batch, by how much its timeout has been shortened.
   };
   struct Batch {
     std::vector<Entry> due_entries;
     std::vector<uint64_t> refused_ids;  // They have waited for half of their timeout.
   };
 
-  // These three run on any thread. A gather counts as waiting from its submission until the loop's
-  // thread has accepted it, and then while it is in the queue.
+  // These three run on any thread. Unless its submitter has sent it, a gather counts as waiting
+  // until the loop's thread has accepted it, and then while it is in the queue.
   [[nodiscard]] bool ShouldRefuse(const GatherRequest& gather);
-  void RecordSubmission(Time now);
+  void RecordSubmission(Time now, bool was_sent);
   // False if a new gather must pass through the loop's thread.
-  [[nodiscard]] bool CanBypass() const { return !has_entries_ && waiting_count_ < kWindowSize; }
+  [[nodiscard]] bool CanBypass() const {
+    return !has_entries_ && waiting_count_ + unaccepted_sent_count_ < kWindowSize;
+  }
 
   // The rest runs on the loop's thread.
-  void RecordAcceptance(Time submission_time);
+  void RecordAcceptance(Time submission_time, bool was_sent);
   [[nodiscard]] bool IsEmpty() const { return entries_.empty(); }
   // True if a gather may be sent at once, with room that the last TakeBatch has left.
   bool TryTakeRoom();
@@ -55,6 +58,7 @@ class GatherQueue {
   void RecordSentGathers(Time now, size_t count);
 
   std::atomic<size_t> waiting_count_ = 0;
+  std::atomic<size_t> unaccepted_sent_count_ = 0;
   std::atomic<bool> has_entries_ = false;
   std::atomic<bool> is_overloaded_ = false;  // From a refusal until the queue stays empty.
   std::atomic<Time> batch_time_{};

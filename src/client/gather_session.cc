@@ -72,6 +72,11 @@ void GatherSession::Stop(Time now, uint64_t request_id) {
   if (is_connected_) transport_.SendRequest(request_id, StopRequest{});
 }
 
+void GatherSession::RecordWait(uint64_t request_id, Duration wait) {
+  if (const auto gather = gathers_.find(request_id); gather != gathers_.end())
+    gather->second->wait_us = static_cast<uint32_t>(wait / std::chrono::microseconds(1));
+}
+
 void GatherSession::HandleConnect(BootId daemon_boot_id) {
   const bool has_restarted = std::exchange(daemon_boot_id_, daemon_boot_id) != daemon_boot_id;
   is_connected_ = true;
@@ -91,6 +96,7 @@ void GatherSession::HandleConnect(BootId daemon_boot_id) {
     Gather& gather = *position->second;
     uint32_t& min_reply_count = std::get<GatherRequest>(gather.request).min_reply_count;
     if (min_reply_count != 0) min_reply_count = gather.view.GetRepeatedReplyCount();
+    gather.wait_us = 0;
     SendGather(position);
     position = gathers_.lower_bound(next_id);
   }
@@ -167,6 +173,7 @@ void GatherSession::HandleProgress(Time now, GatherMap::iterator position,
   view.RecordVersion(progress);
   std::erase_if(progress.results,
                 [&](const ShardResult& result) { return !view.AcceptResult(result); });
+  for (ShardResult& result : progress.results) result.timing.request_delay_us += gather.wait_us;
   const bool has_node_ended =
       (progress.update && IsTerminal(progress.update->status)) || now >= view.GetDeadline();
   progress.update =

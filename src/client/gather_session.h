@@ -39,6 +39,7 @@ class GatherSession {
   [[nodiscard]] Result<> CheckSupport(const ClientRequest& request) const;
   // The remaining methods are those of ClientSession.
   void Stop(Time now, uint64_t request_id);
+  void RecordWait(uint64_t request_id, Duration wait);
   void SetShardIdSupport(bool is_supported) { supports_shard_ids_ = is_supported; }
   void SetUid(uint32_t uid) { uid_ = uid; }
   void HandleConnect(BootId daemon_boot_id);
@@ -73,6 +74,7 @@ class GatherSession {
     ReplyHandler handler;
     Time timeout = kNever;  // First the notice time, then the deadline.
     VersionHistory::Phase phase;
+    uint32_t wait_us = 0;  // Before the start that the node knows.
   };
   struct Service {
     ClientRequest request;

@@ -69,6 +69,10 @@ class ClientSession {
   // Call before HandleConnect; see NeedsShardIdSupport.
   void SetShardIdSupport(bool is_supported) { gathers_.SetShardIdSupport(is_supported); }
   // The uid that the node sees.
+  // The transport has sent the gather with a timeout that is shorter by `wait`.
+  void RecordGatherWait(uint64_t request_id, Duration wait) {
+    gathers_.RecordWait(request_id, wait);
+  }
   void SetUid(uint32_t uid) { gathers_.SetUid(uid); }
   // See VersionHistory::GetRewriteExpiry.
   [[nodiscard]] Time GetVersionRewriteExpiry() const { return gathers_.GetVersionRewriteExpiry(); }

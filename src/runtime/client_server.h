@@ -49,7 +49,7 @@ struct ClientServerOptions {
   // `stall_timeout` are closed, oldest first. The same holds past the total, for each user with
   // more than an equal part of it.
   uint64_t max_user_unread_bytes = 96 << 20;
-  uint64_t max_total_unread_bytes = 128 << 20;
+  uint64_t max_total_unread_bytes = 384 << 20;
   Duration stall_timeout = std::chrono::milliseconds(500);
   // Past this many for one user, a gather with a further large reply fails. That reply needed no
   // grant.

@@ -230,7 +230,7 @@ Result<> NodeRuntime::OpenClientSocket() {
   // Reassembly can take the other half.
   options.max_user_unread_bytes =
       std::max(GetUserLimit(*node_options, call_bytes / 2), kMinUserUnreadBytes);
-  options.max_total_unread_bytes = std::max(call_bytes / 2, options.max_user_unread_bytes);
+  options.max_total_unread_bytes = 4 * std::min(options.max_user_unread_bytes, UINT64_MAX / 4);
   options.slow_client_bytes =
       std::min(options.slow_client_bytes, options.max_user_unread_bytes / 3 * 2);
   clients_.emplace(options, std::move(*listener), epoll_descriptor_,

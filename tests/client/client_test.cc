@@ -745,6 +745,24 @@ TEST_F(ClientTest, BurstOfGathersArrivesInOrderAlsoAfterARestart) {
   }
 }
 
+// K2222
+TEST_F(ClientTest, WaitInTheClientCountsAsRequestDelay) {
+  constexpr size_t kGatherCount = 3 * GatherQueue::kWindowSize;
+  const auto client = Connect().value();
+  std::promise<ReplyTiming> timing;
+  for (size_t count = 0; count < kGatherCount; ++count) {
+    client->GatherAsync(
+        {.service = "test", .timeout = 60s, .shards = {{3}}},
+        [&](const Reply& reply) { timing.set_value(reply.GetTiming()); }, nullptr);
+  }
+  std::this_thread::sleep_for(50ms);
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == kGatherCount; }));
+  ShardResult result{.result = tl::unexpected(Error{ErrorCode::kInternal, "failed"})};
+  result.timing.attempt_count = 1;
+  server_->SendReply(requests_.back().first, GatherProgress{{result}});
+  EXPECT_GE(ServeUntilReady(timing.get_future()).request_delay, 50ms);
+}
+
 class ClientChannelTest : public ClientTest {
  protected:
   void StartService() {

@@ -21,9 +21,9 @@ class GatherQueueTest : public testing::Test {
   bool Submit(uint32_t weight = 1) {
     const GatherRequest gather{.deadline = now_ + 200ms, .timeout = 200ms, .weight = weight};
     if (queue_.ShouldRefuse(gather)) return false;
-    queue_.RecordSubmission(now_);
+    queue_.RecordSubmission(now_, /*was_sent=*/false);
     queue_.AddEntry(now_, {++last_id_, now_, gather});
-    queue_.RecordAcceptance(now_);
+    queue_.RecordAcceptance(now_, /*was_sent=*/false);
     return true;
   }
   Outcome RunSteps(int step_count, size_t submitted_count, size_t room = kCapacity) {
@@ -74,12 +74,22 @@ TEST_F(GatherQueueTest, BurstIsNotJudgedByTheRateOfAnEarlierOverload) {
 }
 
 TEST_F(GatherQueueTest, AcceptedGathersDoNotAgeTheWaitingOnes) {
-  queue_.RecordSubmission(now_);
+  queue_.RecordSubmission(now_, /*was_sent=*/false);
   for (int step = 0; step < 1000; ++step, now_ += 1ms) {
-    queue_.RecordSubmission(now_);
-    queue_.RecordAcceptance(now_ - 1ms);
+    queue_.RecordSubmission(now_, /*was_sent=*/false);
+    queue_.RecordAcceptance(now_ - 1ms, /*was_sent=*/false);
   }
-  for (size_t count = 0; count < GatherQueue::kWindowSize; ++count) queue_.RecordSubmission(now_);
+  for (size_t count = 0; count < GatherQueue::kWindowSize; ++count)
+    queue_.RecordSubmission(now_, /*was_sent=*/false);
+  EXPECT_TRUE(Submit());
+}
+
+// K2220
+TEST_F(GatherQueueTest, SentGathersDoNotCountAsWaiting) {
+  for (size_t count = 0; count < GatherQueue::kWindowSize; ++count)
+    queue_.RecordSubmission(now_, /*was_sent=*/true);
+  now_ += 1s;
+  EXPECT_FALSE(queue_.CanBypass());
   EXPECT_TRUE(Submit());
 }
 
