@@ -37,10 +37,20 @@ and the other user had 0% on time at the embedded node.
 | `coflowd`, 24 shards | 5 | 6,548 | 28,216 | 81 | 100.0 |
 | `coflowd`, 24 shards | 10 | 5,941 | 69,735 | 76 | 99.4 |
 
-**Embedded nodes miss the targets.** Their one thread also delivers every refusal. With two shards, the sleep in `GatherAsync` keeps the job from offering 10 times its capacity.
+Three runs of commit f8cbdd02 on a quiet machine of 32 cores, without a profile, completed these percentages of the capacity. The other user's share was not kept, except for one of 98%.
+
+| Job | 2 times | 5 times | 10 times |
+|---|---|---|---|
+| Embedded, 2 shards | 95, 113, 85 | 91, 64, 62 | 92, 55, 65 |
+| Embedded, 24 shards | 36, 56, 42 | 75, 94, 70 | 72, 68, 103 |
+| `coflowd`, 2 shards | 125, 121, 132 | 143, 165, 131 | 131, 172, 113 |
+| `coflowd`, 24 shards | 96, 49, 99 | 100, 74, 94 | 49, 92, 91 |
+
+**Embedded nodes miss the targets, and so does `coflowd` with 24 shards in some runs** ([K2148](bugs/bug-2148-overloaded-embedded-job-loses-goodput.md)). With two shards, the job offered only 2.3 to 3.8 times
+its capacity there. The sleep in `GatherAsync` slows it, so those rows do not show 5 or 10 times.
 
 With 500 paused callers (`stress/many_paused_callers.py`), the daemon used to exit at its memory limit. In four runs it now grew by 268 to 307 MiB, against the script's limit of 296 for a quota of 256, and in three instrumented ones by
-294 to 353. The other user had 92% to 100% on time, and 95% beside callers that did not pause. What exceeds the quota is not diagnosed.
+294 to 353. The other user had 92% to 100% on time, and 95% beside callers that did not pause. On the quiet machine it grew by 303, 321 and 376 MiB, and all of the other user's gathers completed. The [excess](bugs/bug-2147-paused-callers-exceed-quota.md) is not diagnosed.
 
 ## What failed
 
@@ -52,5 +62,8 @@ All figures are single runs of `stress/one_job_exceeds_its_capacity.py` at 5 tim
 | Slowing the submitters at 1,024 gathers a cycle | Still 0%. The thread's posted tasks each had a successor, and it read its socket only between two generations of them, which took seconds |
 | Sending a queued gather with its original timeout | 15% to 22%. The node counted the wait in the client as queueing, and shed 99% to shorten a queue that the client kept full. The gather now leaves with the time that it has left as its timeout |
 | Not counting shed gathers in an embedded node's slice, as for a socket | 48% against 64% with 24 shards, within the noise. They now count, since the client refuses at a lower cost |
+
+`BurstsAfterAnOverloadAreNotRefused` first left 20 ms between an overload and a burst, which fitted the first rule: an overload ended as soon as the queue was empty. One batch can empty the queue in the
+middle of an overload, so it must now stay empty for a sixteenth of the timeout. In that test, the queue drains in about 12 ms and must then stay empty for 12.5, so the gap became 40 ms. A burst that comes sooner is cut to the overload's limit.
 
 Refusing at the age of the oldest gather alone was not built: at 10 times the capacity, the work that arrives until that age is reached takes several timeouts.

@@ -12,4 +12,6 @@ Nothing is refused without the first gather, or with handlers of 2 s.
 **Cause** From a reading of the code: the fix of [K177](bug-177-slow-handler-is-shed.md) raises the baseline to the handler time only when a controller starts or has expired. After a fast sample, the handler time
 counts as queueing again.
 
+**What remains** No fix has been tried. Applying K177's rule to every sample would hide a queue in a job's own threads, which the node also sees as handler time.
+
 **Tests** `clients/slow_handlers_shed_later_gathers`, which is expected to fail.
