@@ -157,6 +157,29 @@ TEST_F(HostHealthTest, StalledServiceDeclinesOnlyCallsThatHaveAnotherReplica) {
   EXPECT_FALSE(GetReport(1).is_outlier);
 }
 
+// K2210
+TEST_F(HostHealthTest, LongCallThatOccupiesEveryWorkerMakesNoOutlier) {
+  worker_count = 1;
+  Start({.host_count = 3, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+  handler = [&](HostId, const ServiceCall& call) {
+    return Answer{MakeReply(call), call.coflow_id == 1 ? 40ms : 1ms};
+  };
+  GatherRequest request{.timeout = 200ms, .shards = {{1, 2}}};
+  for (int index = 0; index < 20; ++index) ExpectComplete(Launch(request));
+  calls.clear();
+  Observation& long_gather = Launch({.id = 1, .timeout = 200ms, .shards = {{1, 2}}});
+  cluster->RunFor(15ms);
+  const HostId busy_host = calls.front().host;
+  for (int index = 0; index < 4; ++index) ExpectComplete(Launch(request));
+  EXPECT_FALSE(long_gather.HasEnded());
+  EXPECT_FALSE(GetReport(busy_host).is_outlier);
+  ExpectComplete(long_gather);
+  EXPECT_EQ(calls.size(), 5);
+  calls.clear();
+  for (int index = 0; index < 4; ++index) ExpectComplete(Launch(request));
+  EXPECT_EQ(std::ranges::count(calls, busy_host, &ReceivedCall::host), 2);
+}
+
 TEST_F(HostHealthTest, HostThatReadsItsSocketLateSaysSoAndRelaysNothing) {
   Start({.host_count = 65, .fabric = {.link_mbps = 10'000}});
   const GatherRequest request{.timeout = 200ms, .shards = MakeShards(64)};

@@ -140,7 +140,7 @@ void CallResponder::ReportUnansweredCall(Call& call, bool is_acknowledgement) {
       call.key.first, call.key.second,
       call.state == CallState::kWaiting ? CallProgress::kWaiting : CallProgress::kRunning};
   frame.remaining_time_us =
-      (call.service == nullptr || call.service->health.CheckStall()
+      (call.service == nullptr || call.service->health.CheckStall(call.timeout)
            ? call.deadline - services_.now
            : std::min(call.service->pool.EstimateRemainingTime(call), call.timeout)) /
       1us;

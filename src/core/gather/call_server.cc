@@ -183,7 +183,7 @@ CallVerdict CallServer::JudgeCall(const RequestFrame& frame, Service& service, T
   // A host that is this far behind would also send the reply late, if there is time for another.
   const Duration call_time = service.pool.GetMeanHandlerTime() + body.usual_delay_us * 1us;
   if (is_read_late && services_.now + 2 * call_time < deadline) return CallVerdict::kDecline;
-  return service.health.JudgeCall(!frame.is_hedge && service.pool.HasSpareWorker());
+  return service.health.JudgeCall(body.timeout, !frame.is_hedge && service.pool.HasSpareWorker());
 }
 
 void CallServer::HandleTarget(const RequestFrame& frame, size_t target_index, RequestTimes times,
@@ -275,7 +275,7 @@ void CallServer::HandleAckTimeout(Call& call) {
   if (call.rival_time > Duration::zero()) {
     CancelCall(call, call.rival_time);
   } else if (call.state == CallState::kWaiting && call.is_declinable && call.service != nullptr &&
-             call.service->health.CheckStall()) {
+             call.service->health.CheckStall(call.timeout)) {
     responder_.SendProgress(call.spec.lead, call.key, CallProgress::kDeclined);
     EraseCall(call);
   } else {

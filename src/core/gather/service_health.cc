@@ -9,9 +9,9 @@ constexpr const GatherTuning::Health& kHealth = kGatherTuning.health;
 
 }  // namespace
 
-CallVerdict ServiceHealth::JudgeCall(bool can_run_trial) {
+CallVerdict ServiceHealth::JudgeCall(Duration timeout, bool can_run_trial) {
   using enum CallVerdict;
-  if (CheckStall()) return kDecline;
+  if (CheckStall(timeout)) return kDecline;
   if (!IsFaulty()) return can_run_trial && suspicion_ == Suspicion::kSuspected ? kRunAsTrial : kRun;
   declines_until_trial_ = std::max(declines_until_trial_ - 1, 0);
   if (declines_until_trial_ > 0 || !can_run_trial) return kDecline;
@@ -37,6 +37,8 @@ bool ServiceHealth::RecordRelease(Time start_time, Duration handler_time, bool w
                    ? std::max(*max_gap_ - *max_gap_ / kGatherTuning.history.latency_window, gap)
                    : handler_time;
   }
+  max_handler_time_ -= max_handler_time_ / kGatherTuning.history.latency_window;
+  if (!was_cancelled) max_handler_time_ = std::max(max_handler_time_, handler_time);
   busy_time_ = is_saturated ? std::optional(services_.now) : std::nullopt;
   last_run_time_ = handler_time;
   return !is_overtaken && start_time >= stall_end_time_;
@@ -51,9 +53,15 @@ bool ServiceHealth::IsStalled() const {
   return busy_time_ && services_.now - *busy_time_ > ComputeStallTimeout();
 }
 
-bool ServiceHealth::CheckStall() {
+// A few long calls can occupy every worker of a healthy service. An entry would outlast them, and
+// make their leads run them again on other replicas, which then stall too.
+bool ServiceHealth::CheckStall(Duration timeout) {
   if (!IsStalled()) return false;
-  outliers_.ReportService(key_, services_.now - *busy_time_);
+  const Duration stall_time = services_.now - *busy_time_;
+  const Duration max_call_time =
+      std::min(timeout, std::max(2 * max_handler_time_, kHealth.max_outlier_lifetime));
+  if (overtaken_time_ >= *busy_time_ || stall_time > max_call_time)
+    outliers_.ReportService(key_, stall_time);
   return true;
 }
 

@@ -21,7 +21,7 @@ class ServiceHealth {
       : services_(services), outliers_(outliers), key_(key) {}
 
   // Call for each new call that has another replica.
-  CallVerdict JudgeCall(bool can_run_trial);
+  CallVerdict JudgeCall(Duration timeout, bool can_run_trial);
 
   // A call that is expected to take `expected_time` has taken the last free worker.
   void RecordSaturation(Duration expected_time);
@@ -48,8 +48,8 @@ class ServiceHealth {
     return overtaken_share_ > kGatherTuning.health.max_late_share;
   }
   [[nodiscard]] bool IsStalled() const;
-  // The same, and reports a stall.
-  bool CheckStall();
+  // The same for a call with `timeout`. It reports the stall once long calls cannot explain it.
+  bool CheckStall(Duration timeout);
   // Whether the service is faulty, or the leads currently avoid it here.
   [[nodiscard]] bool IsOutlier() const {
     return IsFaulty() || outliers_.Find({services_.options.host, key_}).has_value();
@@ -72,6 +72,7 @@ class ServiceHealth {
   std::optional<Time> busy_time_;  // Since then all workers are busy, and none has finished.
   Duration expected_time_{};
   std::optional<Duration> max_gap_;  // The longest recent such period.
+  Duration max_handler_time_{};      // Of the recent calls that were not cancelled.
   Time stall_end_time_ = Time::min();
   Duration last_run_time_{};
   double overtaken_share_ = 0;  // A moving average over the calls.
