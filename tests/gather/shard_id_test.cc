@@ -147,6 +147,41 @@ TEST_F(ShardIdTest, PreferredHostsGetTheCallsUntilTheyFail) {
   }
 }
 
+// K1902
+TEST_F(ShardIdTest, PreferredHostsInADistantZoneGetTheCalls) {
+  constexpr HostId kHostCount = 12;
+  StartCluster({.host_count = kHostCount}, /*zone_count=*/3);
+  for (HostId host = 0; host < kHostCount; ++host) {
+    Impairments impairments{.delay = 20ms};
+    for (HostId peer = host % 3; peer < kHostCount; peer += 3)
+      impairments.nearby_destinations.push_back(peer);
+    cluster->GetFabric().SetImpairments(host, impairments);
+    Register(host, {.shard_ids = {host / 3U % 2}});
+  }
+  cluster->RunFor(5s);
+  GatherRequest request = MakeRequest({0, 1});
+  request.timeout = 300ms;
+  // Counts the replies from zone 1 to 100 gathers of each lead in `zone`.
+  const auto count_replies = [&](HostId zone) {
+    std::vector<Observation*> gathers;
+    for (int index = 0; index < 400; ++index) {
+      gathers.push_back(&Launch(request, zone + 3 * (index % 4)));
+      cluster->RunFor(5ms);
+    }
+    int reply_count = 0;
+    for (Observation* seen : gathers) {
+      for (const auto& [index, result] : Finish(*seen).results) reply_count += result.host % 3 == 1;
+    }
+    return reply_count;
+  };
+  EXPECT_EQ(count_replies(0), 0);
+  request.preferred_hosts = {1, 4, 7, 10};
+  count_replies(0);
+  EXPECT_EQ(count_replies(0), 800);
+  request.preferred_hosts.clear();
+  EXPECT_EQ(count_replies(1), 800);
+}
+
 // Hosts 0 to 2 lead, one in each zone, and the zones are 5 ms apart. Each other host serves one
 // shard.
 class ZoneTest : public ShardIdTest, public testing::WithParamInterface<int> {

@@ -15,7 +15,7 @@ bool HostProber::IsAwaited(HostId host) {
   if (found == probes_.end()) return false;
   if (peers_.GetLastPongTime(host) <= found->second.start_time) return true;
   // A zone whose hosts all seem late gets no calls, so only its Pongs can show its distance.
-  if (zone_distances_.HasSamples() && zone_distances_.IsInOtherZone(host))
+  if (zone_distances_.IsUsed() && zone_distances_.IsInOtherZone(host))
     zone_distances_.AddSample(host, peers_.GetLastPongDelay(host));
   if (peers_.GetLastPongDelay(host) <=
       delays_.GetOutlierDelay() + zone_distances_.GetRoundTrip(host)) {

@@ -213,6 +213,7 @@ void ShardTable::UpdateZoneRoundTrip(Shard& shard, std::optional<Duration> sampl
   ZoneDistances& distances = selector_.GetZoneDistances();
   shard.zone_round_trip = {};
   if (!distances.IsInOtherZone(shard.host)) return;
+  distances.RecordUse();
   // The reply to a later request may be that of an earlier run.
   if (sample > Duration::zero() && shard.request_count == 1)
     distances.AddSample(shard.host, *sample);

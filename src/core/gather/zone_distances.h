@@ -17,7 +17,9 @@ class ZoneDistances {
   void AddSample(HostId host, Duration round_trip);
   // The minimum of the recent samples of the host's zone; 0 if it has none.
   [[nodiscard]] Duration GetRoundTrip(HostId host) const;
-  [[nodiscard]] bool HasSamples() const { return !zones_.empty(); }
+  // A gather with preferences has chosen a host in another zone.
+  void RecordUse() { is_used_ = true; }
+  [[nodiscard]] bool IsUsed() const { return is_used_; }
 
  private:
   struct Zone {
@@ -29,6 +31,7 @@ class ZoneDistances {
 
   const NodeServices& services_;
   std::vector<Zone> zones_;
+  bool is_used_ = false;
 };
 
 }  // namespace coflow
