@@ -165,32 +165,55 @@ TEST_F(FailoverTest, CallsThatLeftAStalledReplicaReturnAfterItsRestart) {
 }
 
 // The parameter is the number of tiers, of which each has three hosts.
-class NestedFailoverTest : public GatherTest, public testing::WithParamInterface<HostId> {};
+class NestedFailoverTest : public GatherTest, public testing::WithParamInterface<HostId> {
+ protected:
+  // Every call fails. `start_gather` starts the nested gather of an aggregator on its host.
+  void ExpectFiveLeafCalls(const std::function<void(GatherRequest, HostId)>& start_gather) {
+    const HostId first_leaf = 3 * GetParam() - 2;
+    Start({.host_count = first_leaf + 3U,
+           .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+    handler = [&](HostId host, const ServiceCall& call) {
+      const int tier = (host + 2) / 3;
+      if (host < first_leaf) {
+        const auto next = static_cast<HostId>(3 * tier + 1);
+        start_gather(
+            {.timeout = 5s,
+             .shards = {{next, static_cast<HostId>(next + 1), static_cast<HostId>(next + 2)}},
+             .parent_call_id = call.call_id},
+            host);
+      }
+      return Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"}),
+                    1ms * (1 << 2 * (GetParam() - tier))};
+    };
+    for (int index = 0; index < 2; ++index) {
+      calls.clear();
+      RunGather({.timeout = 10s, .shards = {{1, 2, 3}}});
+      EXPECT_EQ(std::ranges::count_if(
+                    calls, [&](const ReceivedCall& call) { return call.host >= first_leaf; }),
+                1 + 4);
+    }
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Tiers, NestedFailoverTest, testing::Values(2, 3, 4));
 
 TEST_P(NestedFailoverTest, TiersShareFourFailovers) {
-  const HostId first_leaf = 3 * GetParam() - 2;
-  Start({.host_count = first_leaf + 3U,
-         .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
-  handler = [&](HostId host, const ServiceCall& call) {
-    const int tier = (host + 2) / 3;
-    if (host < first_leaf) {
-      const auto next = static_cast<HostId>(3 * tier + 1);
-      Launch({.timeout = 5s,
-              .shards = {{next, static_cast<HostId>(next + 1), static_cast<HostId>(next + 2)}},
-              .parent_call_id = call.call_id},
-             host);
-    }
-    return Answer{tl::unexpected(Error{ErrorCode::kInternal, "failed"}),
-                  1ms * (1 << 2 * (GetParam() - tier))};
-  };
-  for (int index = 0; index < 2; ++index) {
-    calls.clear();
-    RunGather({.timeout = 10s, .shards = {{1, 2, 3}}});
-    EXPECT_EQ(std::ranges::count_if(
-                  calls, [&](const ReceivedCall& call) { return call.host >= first_leaf; }),
-              1 + 4);
-  }
+  ExpectFiveLeafCalls(
+      [&](GatherRequest request, HostId host) { Launch(std::move(request), host); });
+}
+
+// K1916
+TEST_P(NestedFailoverTest, GathersOfAnotherClientShareThemToo) {
+  constexpr ClientId kOtherClient = 1000;
+  uint64_t request_id = 0;
+  ExpectFiveLeafCalls([&](GatherRequest request, HostId host_id) {
+    SimulatedHost& host = cluster->GetHost(host_id);
+    request.service = kTestService;
+    request.requests = {MakeTestPayload(0, 200)};
+    request.deadline = host.GetLocalTime() + request.timeout;
+    host.GetNode().HandleRequest(host.GetLocalTime(), {kOtherClient, ++request_id}, kSimulatedUid,
+                                 std::move(request));
+    host.Wake();
+  });
 }
 
 }  // namespace

@@ -45,9 +45,10 @@ enum class ReplyTransfer : uint8_t {
 // The gather's key and the shard's index.
 using CallKey = std::pair<CoflowKey, uint16_t>;
 
-// An event: a plan has demoted a gather that is nested in a call of `client`.
+// An event: a plan has demoted a gather that is nested in a call.
 struct NestedDemotion {
-  ClientId client;
+  ClientId client;  // These two are of the nested gather's caller.
+  uint32_t uid;
   uint64_t parent_call_id;
   DemotionCause cause;
 };
@@ -64,9 +65,10 @@ struct NestedCost {
   uint8_t failover_count = 0;  // Of a shard that has failed in the end.
 };
 
-// An event: a gather that is nested in a call of `client` has ended.
+// An event: a gather that is nested in a call has ended.
 struct NestedEnd {
-  ClientId client;
+  ClientId client;  // These two are of the nested gather's caller.
+  uint32_t uid;
   uint64_t parent_call_id;
   NestedCost cost;
 };

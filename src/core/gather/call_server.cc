@@ -347,7 +347,7 @@ Call* CallServer::FindRunningCall(ClientId client, uint64_t call_id) {
 }
 
 void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
-  Call* running = FindRunningCall(demotion.client, demotion.parent_call_id);
+  Call* running = FindParentCall(demotion.client, demotion.uid, demotion.parent_call_id);
   if (running == nullptr || running->status != Status::kPending || running->proposal_retry) return;
   Call& call = *running;
   const GatherProposalFrame frame{.key = call.key.first,
@@ -365,8 +365,9 @@ void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
                                    Urgency{call.deadline});
 }
 
-void CallServer::RecordNestedCost(ClientId client, uint64_t call_id, const NestedCost& cost) {
-  if (Call* call = FindRunningCall(client, call_id)) call->nested_cost.Merge(cost);
+void CallServer::RecordNestedCost(const NestedEnd& end) {
+  if (Call* call = FindParentCall(end.client, end.uid, end.parent_call_id))
+    call->nested_cost.Merge(end.cost);
 }
 
 bool CallServer::HasUnfinishedCalls() {

@@ -41,13 +41,14 @@ class CallServer {
   void PrepareForGrant(HostId peer, const GrantFrame& frame);
   // Null unless `client` has the call, and it is neither answered nor cancelled.
   Call* FindRunningCall(ClientId client, uint64_t call_id);
-  // The same for any client of `uid`. It visits every registration of the host.
-  Call* FindRunningCallOfUser(uint32_t uid, uint64_t call_id) {
-    return service_table_.FindRunningCall(uid, call_id);
+  // The same for a gather that `client` nests in the call, which any client of `uid` may have.
+  Call* FindParentCall(ClientId client, uint32_t uid, uint64_t call_id) {
+    Call* call = FindRunningCall(client, call_id);
+    return call != nullptr ? call : service_table_.FindRunningCall(uid, call_id);
   }
   // Proposes to the parent's lead that it demote the parent's gather too.
   void ReportNestedDemotion(NestedDemotion demotion);
-  void RecordNestedCost(ClientId client, uint64_t call_id, const NestedCost& cost);
+  void RecordNestedCost(const NestedEnd& end);
   std::vector<ParentUpdate> TakeParentUpdates() { return std::exchange(parent_updates_, {}); }
   // Frees the calls whose deadline has passed, and gives others to free workers.
   void Poll();

@@ -671,7 +671,8 @@ void Gather::Demote(std::optional<DemotionCause> cause) {
   if (!Decide(Status::kDemoted)) return;
   ++services_.metrics.gathers_demoted;
   if (cause && request_.parent_call_id != 0) {
-    resources_.nested_demotions.push_back({handle_.client, request_.parent_call_id, *cause});
+    resources_.nested_demotions.push_back(
+        {handle_.client, query_.uid, request_.parent_call_id, *cause});
   }
   demotion_cause_ = std::move(cause);
   resources_.router.DemoteUploads(GetKey());
@@ -848,8 +849,10 @@ void Gather::RecordOutcome() {
       slow_flows.back().id = GetShardId(shard);
     }
   }
-  if (request_.parent_call_id != 0)
-    resources_.nested_ends.push_back({handle_.client, request_.parent_call_id, GetNestedCost()});
+  if (request_.parent_call_id != 0) {
+    resources_.nested_ends.push_back(
+        {handle_.client, query_.uid, request_.parent_call_id, GetNestedCost()});
+  }
   scheduler_.UpdateHistory();
   monitor_.UpdateModel();
   if (!is_parent_demoted_)

@@ -18,14 +18,11 @@ GatherLayer::GatherLayer(Ports& ports, Directory& directory)
       [this](HostId peer, size_t room) { return outliers_.EncodeFrame(peer, room); });
 }
 
-std::shared_ptr<SharedTree> GatherLayer::ShareTreeVersion(ClientId client, uint32_t uid,
-                                                          GatherRequest& request) {
+std::shared_ptr<SharedTree> GatherLayer::ShareTreeVersion(Call* parent, GatherRequest& request) {
   const auto make_tree = [&] {
     return std::make_shared<SharedTree>(SharedTree{request.tree_version});
   };
   if (request.parent_call_id == 0) return make_tree();
-  Call* parent = server_.FindRunningCall(client, request.parent_call_id);
-  if (parent == nullptr) parent = server_.FindRunningCallOfUser(uid, request.parent_call_id);
   request.has_unknown_parent = parent == nullptr;
   std::shared_ptr<SharedTree> tree = parent != nullptr && parent->tree ? parent->tree : make_tree();
   if (parent != nullptr) {
@@ -46,10 +43,10 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRe
 }
 
 Result<> GatherLayer::StartGather(RequestHandle handle, uint32_t uid, GatherRequest request) {
-  const Call* parent = request.parent_call_id == 0
-                           ? nullptr
-                           : server_.FindRunningCall(handle.client, request.parent_call_id);
-  std::shared_ptr<SharedTree> version = ShareTreeVersion(handle.client, uid, request);
+  Call* parent = request.parent_call_id == 0
+                     ? nullptr
+                     : server_.FindParentCall(handle.client, uid, request.parent_call_id);
+  std::shared_ptr<SharedTree> version = ShareTreeVersion(parent, request);
   return lead_.Start(handle, uid, std::move(request), parent, std::move(version));
 }
 
@@ -62,9 +59,9 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
   return server_.UpdateService(handle, std::move(request));
 }
 
-Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/, AnswerRequest request) {
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, AnswerRequest request) {
   if (const NestedCost cost = lead_.GetNestedCost(request.call_id); cost != NestedCost{})
-    server_.RecordNestedCost(handle.client, request.call_id, cost);
+    server_.RecordNestedCost({handle.client, uid, request.call_id, cost});
   server_.HandleAnswer(handle.client, std::move(request));
   return {};
 }
@@ -150,8 +147,7 @@ bool GatherLayer::Poll() {
   for (NestedDemotion& demotion : lead_.TakeNestedDemotions()) {
     server_.ReportNestedDemotion(std::move(demotion));
   }
-  for (const NestedEnd& end : lead_.TakeNestedEnds())
-    server_.RecordNestedCost(end.client, end.parent_call_id, end.cost);
+  for (const NestedEnd& end : lead_.TakeNestedEnds()) server_.RecordNestedCost(end);
   return needs_port_poll;
 }
 

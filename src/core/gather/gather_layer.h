@@ -61,8 +61,7 @@ class GatherLayer {
  private:
   // The version of the tree that `request` is part of. A nested gather may choose it only if the
   // lead of its parent compares the choices of all siblings.
-  std::shared_ptr<SharedTree> ShareTreeVersion(ClientId client, uint32_t uid,
-                                               GatherRequest& request);
+  std::shared_ptr<SharedTree> ShareTreeVersion(Call* parent, GatherRequest& request);
   Result<> StartGather(RequestHandle handle, uint32_t uid, GatherRequest request);
   void StartHeldGathers();
 
