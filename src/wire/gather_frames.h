@@ -324,6 +324,7 @@ struct CallProgressFrame {
   std::optional<CallTimes> times;   // For kFailed, if `run` is kReturned.
   // For kFailed: the host lacks the tree's version, but could answer without one.
   bool has_unversioned_match = false;
+  uint32_t idle_worker_count = 0;  // For kRunning and kWaiting: of the service on that host.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -341,8 +342,11 @@ struct CallProgressFrame {
         SerializeTrailingFields(codec, has_unversioned_match);
     }
     if ((progress == CallProgress::kRunning || progress == CallProgress::kWaiting) &&
-        (Codec::kIsDecoder || remaining_time_us > 0 || is_acknowledgement)) {
+        (Codec::kIsDecoder || remaining_time_us > 0 || is_acknowledgement ||
+         idle_worker_count > 0)) {
       SerializeTrailingFields(codec, remaining_time_us, is_acknowledgement);
+      if (Codec::kIsDecoder || idle_worker_count > 0)
+        SerializeTrailingFields(codec, idle_worker_count);
     }
     codec.Require(progress <= CallProgress::kTrial && run <= FailedRun::kCrashed &&
                   error_code >= ErrorCode::kInvalidArgument && error_code <= ErrorCode::kInternal &&

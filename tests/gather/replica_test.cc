@@ -108,6 +108,36 @@ TEST_F(GatherTest, ShardsWithTheSameReplicasAreSpreadOverThem) {
     EXPECT_EQ(std::ranges::count(calls, host, &ReceivedCall::host), 4) << host;
 }
 
+// K1952
+TEST_F(GatherTest, LongCallsStaySpreadWhileOneReplicaLacksTheWorkersForAll) {
+  worker_count = 8;
+  Start({.host_count = 4});
+  handler = [&](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 600ms}; };
+  for (int index = 0; index < 30; ++index)
+    ExpectComplete(Launch({.timeout = 1s, .shards = std::vector(12, ReplicaList{1, 2, 3})}));
+}
+
+// K2211
+TEST_F(GatherTest, ShardsOfASilentReplicaAreSpreadOverTheOthers) {
+  for (const ReplicaSet given_replicas : {0, 1}) {
+    SCOPED_TRACE(int{given_replicas});
+    Start({.host_count = 4});
+    const GatherRequest request{
+        .timeout = 1s,
+        .shards = std::vector(12, ReplicaList{1, 2, 3}),
+        .preferences = std::vector(12, ReplicaPreference{.given_replicas = given_replicas})};
+    ExpectComplete(Launch(request));
+    cluster->GetHost(1).Kill();
+    // The first gather fails over, and the later ones skip the host.
+    for (int index = 0; index < 4; ++index) {
+      calls.clear();
+      ExpectComplete(Launch(request));
+      for (const HostId host : {2, 3})
+        EXPECT_EQ(std::ranges::count(calls, host, &ReceivedCall::host), 6) << "gather " << index;
+    }
+  }
+}
+
 // K1872
 TEST_F(GatherTest, LaterPhasesDoNotTakeTheTurnsOfFirstPhases) {
   Start({.host_count = 3});

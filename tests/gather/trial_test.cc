@@ -1,6 +1,4 @@
 // A faulty service is avoided, and is tested by calls that cannot cost a gather.
-#include <gtest/gtest-spi.h>
-
 #include "gather/gather_fixture.h"
 
 namespace coflow {
@@ -57,12 +55,7 @@ TEST_P(TrialWidthTest, SlowZoneIsAvoidedAlthoughNoHedgeCanFinish) {
   slow_time = 6s;
   calls.clear();
   // Nothing shows the fault until its first calls expire.
-  const int64_t first_miss_count = CountMisses(request, 3s);
-  if (GetParam() == 1) {
-    EXPECT_LE(first_miss_count, 5);
-  } else {  // K1952, which is open.
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(first_miss_count, 5), "first_miss_count");
-  }
+  EXPECT_LE(CountMisses(request, 3s), 5);
   EXPECT_EQ(CountMisses(request, 27s), 0);
   EXPECT_LE(calls.size(), 1.1 * 150 * GetParam());
   slow_time = 1800ms;

@@ -145,6 +145,7 @@ void CallResponder::ReportUnansweredCall(Call& call, bool is_acknowledgement) {
            : std::min(call.service->pool.EstimateRemainingTime(call), call.timeout)) /
       1us;
   frame.is_acknowledgement = is_acknowledgement;
+  if (call.service != nullptr) frame.idle_worker_count = call.service->pool.CountIdleWorkers();
   call.response_time = services_.now;
   if (call.rival_time == Duration::zero()) call.ack_time = kNever;
   call.is_short = false;

@@ -36,12 +36,18 @@ SelectionTerms MakeSelectionTerms(const GatherRequest& request, uint32_t caller_
   // zones.
   const double overload =
       history.GetQueueTime().GetTimeoutShare() / kGatherTuning.recovery.max_queue_share;
+  const bool has_spare_time = 4 * response_time < request.timeout;
+  // A gather without the time for hedges misses if any of its hosts turns slow, so it uses few. It
+  // leaves half of their idle workers to other gathers.
+  const uint32_t concurrent_call_count =
+      has_spare_time ? 1 : std::max(history.GetIdleWorkerCount() / 2, 1U);
   return {.service = ComputeServiceKey(request.service_owner_uid.value_or(caller_uid),
                                        request.service, request.served_version.value_or("")),
           .queue_time = Scale(request.timeout, history.GetQueueTime().GetTimeoutShare()),
-          .has_spare_time = 4 * response_time < request.timeout,
+          .has_spare_time = has_spare_time,
           .prefers_own_zone = !request.IsById() || overload < 0.5 ||
-                              2 * overload - 1 < std::generate_canonical<double, 32>(random)};
+                              2 * overload - 1 < std::generate_canonical<double, 32>(random),
+          .concurrent_call_count = concurrent_call_count};
 }
 
 BatchTerms MakeBatchTerms(Ports& ports, const GatherRequest& request, uint32_t caller_uid,
@@ -502,6 +508,8 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
       switcher_.HandleDecline(*shard, peer, frame.progress == CallProgress::kTrial);
     return;
   }
+  if (frame.progress == CallProgress::kRunning || frame.progress == CallProgress::kWaiting)
+    history_->RecordIdleWorkerCount(frame.idle_worker_count);
   if (frame.progress != CallProgress::kFailed) {
     ShardTable::RecordProgress(*shard, peer, frame, services_.now);
     return monitor_.HandleProgress(*shard, peer, frame);

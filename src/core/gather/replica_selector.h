@@ -25,6 +25,8 @@ struct SelectionTerms {
   bool are_most_avoided = false;
   // False while the replicas in the lead's zone lack the capacity for all of its gathers.
   bool prefers_own_zone = true;
+  // The calls of the gather that a host gets before others are spread to further replicas.
+  uint32_t concurrent_call_count = 1;
 };
 
 class ReplicaSelector {
@@ -58,6 +60,9 @@ class ReplicaSelector {
   // The same, unless the other hosts lack the capacity to do without it.
   bool IsAvoided(const SelectionTerms& terms, HostId host) {
     return GetStanding(terms, host).turn_share < 1;
+  }
+  bool IsLessHealthy(const SelectionTerms& terms, HostId host, HostId other_host) {
+    return GetStanding(terms, host).turn_share < GetStanding(terms, other_host).turn_share;
   }
   // Whether the table says that `host`, or `service` on it, answers but is late.
   [[nodiscard]] bool IsSlow(ServiceKey service, HostId host) const {

@@ -82,6 +82,14 @@ class ServiceHistory {
   [[nodiscard]] Time GetLateConflictExpiry() const { return late_conflict_expiry_; }
   void SetLateConflictExpiry(Time time) { late_conflict_expiry_ = time; }
   HedgeBudget& GetHedgeBudget() { return hedge_budget_; }
+  // A host has reported `count`. The estimate falls at once and rises slowly, so it is near that of
+  // the busiest host.
+  void RecordIdleWorkerCount(uint32_t count) {
+    idle_worker_count_ =
+        std::min<double>(count, idle_worker_count_ + (count - idle_worker_count_) /
+                                                         kGatherTuning.history.call_window);
+  }
+  [[nodiscard]] uint32_t GetIdleWorkerCount() const { return idle_worker_count_; }
   // Before this time, its calls have SharedTree::forbids_partial_version.
   [[nodiscard]] Time GetPartialVersionTime() const { return partial_version_time_; }
   void SetPartialVersionTime(Time time) { partial_version_time_ = time; }
@@ -98,6 +106,7 @@ class ServiceHistory {
   LogAverage reply_size_{1100};
   LogAverage spread_ns_{1};
   double outlier_share_ = 0;
+  double idle_worker_count_ = 0;
   double short_call_share_ = 0;
 };
 

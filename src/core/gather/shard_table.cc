@@ -104,33 +104,10 @@ ShardTable::ShardTable(const SelectionTerms& terms, std::vector<ReplicaList> rep
   terms_.are_most_avoided = balance > 0;
   has_replicas_ =
       std::ranges::any_of(replicas_, [](const auto& hosts) { return hosts.size() > 1; });
-  if (has_replicas_) SpreadShards();
+  if (has_replicas_) call_counts_.reserve(shards_.size());
   for (size_t index = 0; index < shards_.size(); ++index) {
     shards_[index].index = index;
     SwitchReplica(shards_[index], 0);
-  }
-}
-
-// Each shard starts at the candidate that the earlier shards use least, or among equals at the one
-// whose turn it is.
-void ShardTable::SpreadShards() {
-  absl::flat_hash_map<HostId, uint32_t> shard_counts(shards_.size());
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    Shard& shard = shards_[index];
-    shard.index = index;
-    const auto [given, zone] = preferences_.empty() ? ReplicaPreference{} : preferences_[index];
-    const ReplicaSet preferred = given != 0 ? given : terms_.prefers_own_zone ? zone : 0;
-    const ReplicaList hosts = preferred != 0 ? ListReplicas(shard, preferred) : replicas_[index];
-    const auto get_count = [&](uint8_t shift) -> uint32_t& {
-      return shard_counts[hosts[(replica_offset_ + shift) % hosts.size()]];
-    };
-    uint32_t min_count = get_count(0);
-    for (uint8_t shift = 1; min_count > 0 && shift < hosts.size(); ++shift) {
-      if (get_count(shift) >= min_count) continue;
-      min_count = get_count(shift);
-      shard.offset_shift = shift;
-    }
-    ++get_count(shard.offset_shift);
   }
 }
 
@@ -182,18 +159,46 @@ void ShardTable::SetState(Shard& shard, ShardState state) {
 
 std::optional<HostId> ShardTable::AddReplica(Shard& shard, ReplicaSet excluded) {
   const ReplicaList& replicas = replicas_[shard.index];
-  const uint32_t offset = replica_offset_ + shard.offset_shift;
   std::optional<uint8_t> index;
+  ReplicaSet candidates = 0;
   if (!preferences_.empty()) {
     const auto [given, zone] = preferences_[shard.index];
-    if (given != 0) index = selector_.SelectPreferred(terms_, replicas, offset, given & ~excluded);
-    if (!index && terms_.prefers_own_zone)
-      index = selector_.SelectPreferred(terms_, replicas, offset, zone & ~excluded);
+    candidates = given & ~excluded;
+    if (given != 0)
+      index = selector_.SelectPreferred(terms_, replicas, replica_offset_, candidates);
+    if (!index && terms_.prefers_own_zone) {
+      candidates = zone & ~excluded;
+      index = selector_.SelectPreferred(terms_, replicas, replica_offset_, candidates);
+    }
   }
-  if (!index) index = selector_.Select(terms_, replicas, offset, excluded);
+  if (!index) {
+    candidates = ~excluded;
+    index = selector_.Select(terms_, replicas, replica_offset_, excluded);
+  }
   if (!index) return std::nullopt;
+  if (has_replicas_) index = SpreadCall(replicas, *index, candidates);
   shard.chosen_replicas |= 1 << *index;
   return replicas[*index];
+}
+
+uint8_t ShardTable::SpreadCall(const ReplicaList& replicas, uint8_t selected_index,
+                               ReplicaSet candidates) {
+  const auto get_load = [&](uint8_t index) {
+    return call_counts_[replicas[index]] / terms_.concurrent_call_count;
+  };
+  uint8_t best_index = selected_index;
+  uint32_t min_load = get_load(selected_index);
+  for (size_t step = 1; min_load > 0 && step < replicas.size(); ++step) {
+    const uint8_t index = (selected_index + step) % replicas.size();
+    if ((candidates >> index & 1) == 0 || get_load(index) >= min_load ||
+        selector_.IsLessHealthy(terms_, replicas[index], replicas[selected_index])) {
+      continue;
+    }
+    best_index = index;
+    min_load = get_load(index);
+  }
+  ++call_counts_[replicas[best_index]];
+  return best_index;
 }
 
 bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {

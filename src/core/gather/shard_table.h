@@ -89,7 +89,6 @@ struct Shard {
   bool is_unserved = false;        // It has no replica, and the lead has refused it instead.
   bool is_dropped = false;         // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
-  uint8_t offset_shift = 0;      // Added to the replica offset of its gather.
   uint8_t replaced_count = 0;    // Of the failed replicas that have given their index to new ones.
   bool has_second_pass = false;  // Replicas that had failed have been asked again.
   bool is_relayed = false;       // The first grant went through another host.
@@ -219,7 +218,9 @@ class ShardTable {
   }
 
  private:
-  void SpreadShards();
+  // Counts a call, and returns the index of its replica: the one of `candidates` on which this
+  // gather's calls queue least, unless it is less healthy than the one at `selected_index`.
+  uint8_t SpreadCall(const ReplicaList& replicas, uint8_t selected_index, ReplicaSet candidates);
   // Gives the index of a replica that has failed the call to `host`, if there is one.
   void ReplaceFailedReplica(Shard& shard, HostId host);
   void UpdateZoneRoundTrip(Shard& shard, std::optional<Duration> sample);
@@ -231,6 +232,7 @@ class ShardTable {
   ReplicaSelector& selector_;
   IngressPort& ingress_;
   std::vector<Shard> shards_;
+  absl::flat_hash_map<HostId, uint32_t> call_counts_;  // Empty unless `has_replicas_`.
   std::vector<std::reference_wrapper<Shard>> unfinished_;
   bool is_unfinished_sorted_ = true;
   uint32_t responded_count_ = 0;

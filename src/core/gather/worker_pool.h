@@ -62,6 +62,10 @@ class WorkerPool {
   // Not counting retired registrations.
   [[nodiscard]] uint32_t GetWorkerCount() const { return worker_count_; }
   [[nodiscard]] Duration GetMeanHandlerTime() const { return mean_handler_time_; }
+  // A deferred call counts too, since it may use a resource whose capacity is unknown.
+  [[nodiscard]] uint32_t CountIdleWorkers() const {
+    return worker_count_ - std::min<size_t>(deliveries_.size(), worker_count_);
+  }
   // The delivered calls that are unanswered.
   [[nodiscard]] size_t GetDeliveryCount() const { return deliveries_.size(); }
   // Adds this pool to `report`.
