@@ -30,6 +30,7 @@ whether it is fixed. The README lists the [open ones](../README.md#known-issues)
 - [Budgets for retries, and evidence of a loss](recovery-budgets.md)
 - [The shared table of outliers](outlier-table.md)
 - [Trials of a faulty service](service-trials.md)
+- [A few long calls among many short ones](mixed-handler-times.md)
 - [Failovers that cannot multiply](failover-limits.md)
 - [The age of a grant, and one model of a peer's clock](grant-expiry.md)
 - [Relays, retries, hedges and expiring grants](gather-hedging.md)

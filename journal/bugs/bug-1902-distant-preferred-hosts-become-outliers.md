@@ -1,6 +1,6 @@
 # K1902: Preferred hosts in a distant zone are never used, and their own zone then avoids them too
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the core.
@@ -11,10 +11,9 @@ Severity: other
 zone 1 in `preferred_hosts`. Only 0% to 49% of their replies come from those hosts, for as long as the load runs. At 0%, the leads of zone 1, which name no hosts, leave their own zone as well: 83% of their replies
 came from the other two, 40 ms later. No gather failed. Zones that are 3 to 10 ms apart did not show it.
 
-**Cause** By the code; no patched build confirmed it. A lead learns a zone's distance only from the reply to a shard's first request, while that host is still the shard's replica (`ShardTable::RecordRoundTrip`).
-Without a sample it expects a local delay, so a local replica takes the call over before that reply arrives. Pongs are samples only if `HasSamples()` already holds (`src/core/gather/host_prober.cc:18`).
-So the lead never gets its first sample, and keeps accusing the distant hosts. The accusations of leads in three racks become shared, and then apply to the leads of the hosts' own zone.
+**Cause** A lead learned a zone's distance only from the reply to a shard's first request, while that host was still the shard's replica. Without a sample it expects a local delay, so a local replica
+took the call over before that reply arrived. Pongs were samples only after a first one. So the lead kept accusing the distant hosts, and the accusations of three racks applied to the leads of the hosts' own zone.
 
-**Fix** Take a zone's first sample from a Pong or a handshake, and accuse no host of another zone whose distance is unknown.
+**Fix** Pongs are samples as soon as a gather with preferences has chosen a host in another zone. A lead's first calls to a distant zone still move, until a Pong arrives one round trip later.
 
-**Tests** `tests/reproductions/fleet/distant_preferred_hosts_become_outliers.py`: broken in 3 of 3 runs, one of them for both zones; the control held in 2 of 2.
+**Tests** `ShardIdTest.PreferredHostsInADistantZoneGetTheCalls`, and `tests/reproductions/fleet/distant_preferred_hosts_become_outliers.py`.

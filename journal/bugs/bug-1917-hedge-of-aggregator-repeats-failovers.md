@@ -11,4 +11,8 @@ Its failovers make the call late, so the root hedges it. Without a hedge it runs
 **Cause.** By the code: an aggregator reports its nested failovers only with its error (`src/core/gather/call_responder.cc`). `ReplicaSwitcher::TryHedge` sends the
 hedge before that, with a count of 0, so the second aggregator's nested gather has all of its failovers too. The limit in `src/core/gather/README.md` excepts no hedge.
 
+**Why it is not fixed.** When the hedge leaves, the first aggregator may spend all four failovers, and has not said how many it has. So any leaf call of the hedge can be the sixth, and only a tree without hedges keeps the limit.
+A hedge that carries the full count would lower 8 runs to 6. But a hedge often is the only live call, because its first aggregator is dead. It would then fail at one bad leaf, and with two aggregators
+so would a query that succeeds today. That was not built. A shard has one hedge at a time, within the hedge budget, and its nested calls run only on spare workers.
+
 **Tests.** `clients/hedge_of_aggregator_repeats_failovers`: broken in 3 of 3 runs, and its control in 0 of 2.
