@@ -25,7 +25,7 @@ Seeds 11 to 13, which were not used for tuning.
 | 1% of calls stall | 1, 81 | 50 | 40% and the stalls | 4 | 2 | 97.0 (96.9) | **96.0** (95.1) | **96.3** (95.4) |
 | 1% of calls stall | 2, 82 | 60 | 40% and the stalls | 1 | 3 | 92.0 (91.4) | 95.3 (95.0) | 94.7 (93.3) |
 
-The rows with one replica differ by chance: over seeds 1 to 9, the one with 2% of gathers has 98.0, 97.7 and 97.7. None of this was measured on real processes.
+The rows with one replica differ by chance: over seeds 1 to 9, the one with 2% of gathers has 98.0, 97.7 and 97.7. Rows 7 and 12 remain below 0.6.0 there too, with 94.5 against 95.7 and 97.2 against 97.5. Row 7 has 94.9 without any detection of stalls, so it has a further cause, which is unknown. None of this was measured on real processes.
 
 ## Cause and options
 
