@@ -69,7 +69,7 @@ of another incarnation sets `awaits_renewals` in its record, and checks again ev
 | Delete the `RenewalTable` too | Libraries and daemons of 0.7.0 hold and see no locks, which is the state in every upgrade. A joiner that has stopped publishes nothing |
 | A silent joiner stays a member | One killed job would end `not_found` for good |
 
-The rule has replaced the test for a lost majority, the times of gains and replacements, the rules for other versions of lost hosts, and the transfer of awaited shards between hosts and into lost records.
+The rule has replaced the test for a lost majority, the rules for other versions of lost hosts, and the transfer of awaited shards between hosts and into lost records.
 Deleting the fix of K2060 too was wrong, because a library of 0.7.0 needs it (K2191).
 
 **Costs.** An unserved shard is `unavailable` while any listed host is down, for 10 minutes after a joiner is killed, and while any serving process is paused across its daemon's restart. A large fleet will often be in such a state.

@@ -9,6 +9,6 @@ Severity: wrong answer
 
 **Cause.** Suspected hosts get no pushes, and all records in the lead's own copy are still live.
 
-**Fix.** A host that has sent no heartbeat for 3 s counts its directory as divided, until a pull ends or for 5 s.
+**Fix.** A host that has sent no heartbeat for 3 s counts its directory as uncertain for 5 s.
 
 **Tests.** `AbsenceTest.LeadThatHasBeenPausedKnowsThatItsDirectoryIsOutdated`.

@@ -1,6 +1,6 @@
 # K2186: When one replica ends, a version of weight 0 replaces a silent one
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the fixes for absent shards and versions.
@@ -13,4 +13,6 @@ If the process ends first, the queries get `kUnavailable`. 0.7.0 has it too.
 **Cause.** `HostTable::EraseReplacedShards` erases a live host's shards from every lost record at that host's next change, which here is the withdrawal itself. Until the fix of K1954, it spared a lost host beside which the
 replica had run. `MayLackWeightedVersion` then finds no registration of the silent host in `lost_index_`, and takes that for certain.
 
-**Tests.** Script: `operations/silent_replica_is_replaced_by_weight_zero`.
+**Fix.** A replica that has run beside a lost member no longer replaces it, and a lost record that has been replaced counts as incomplete.
+
+**Tests.** `AbsenceTest.VersionOfWeightZeroDoesNotReplaceOneThatMayStillRun`. Script: `operations/silent_replica_is_replaced_by_weight_zero`.

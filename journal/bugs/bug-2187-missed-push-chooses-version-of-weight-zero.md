@@ -1,6 +1,6 @@
 # K2187: A lead that misses a push chooses a version of weight 0
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the fixes for absent shards and versions.
@@ -11,4 +11,6 @@ Severity: wrong answer
 
 **Cause.** `Directory::MayLackWeightedVersion` omits the last test of `DescribeUncertainty`: `divided_end_time_`, `missed_push_end_time_` and `HasBeenPaused`. So the fix of [K2118](bug-2118-move-during-short-outage-of-lead.md) does not reach the choice of a version.
 
-**Tests.** Script: `operations/missed_push_chooses_version_of_weight_zero`.
+**Fix.** Both use `MayHaveMissedChanges`.
+
+**Tests.** `AbsenceTest.VersionOfWeightZeroDoesNotReplaceOneThatMayStillRun`. Script: `operations/missed_push_chooses_version_of_weight_zero`.

@@ -177,9 +177,10 @@ TEST_F(AbsenceTest, SilentJoinerStopsBeingAMemberAndKeepsOnlyItsUnreplacedShards
     ExpectShardError(GetMachine(lead), kUnservedShard, ErrorCode::kUnavailable);
   network->RunFor(1min);
   for (const size_t lead : {0, 4}) {
-    for (const uint64_t shard_id : {uint64_t{3}, uint64_t{30}, kUnservedShard})
+    for (const uint64_t shard_id : {uint64_t{3}, kUnservedShard})
       ExpectShardError(GetMachine(lead), shard_id, ErrorCode::kNotFound);
-    ExpectShardError(GetMachine(lead), 31, ErrorCode::kUnavailable);
+    for (const uint64_t shard_id : {30, 31})
+      ExpectShardError(GetMachine(lead), shard_id, ErrorCode::kUnavailable);
   }
 }
 
@@ -280,6 +281,9 @@ TEST_F(AbsenceTest, LeadThatHasBeenPausedKnowsThatItsDirectoryIsOutdated) {
   ExpectShardError(lead, 20, ErrorCode::kUnavailable);
   ASSERT_TRUE(WaitUntilConverged(3s));
   ExpectCompleteGather(lead, {20});
+  // K2185: a pull does not show that the directory is current.
+  ExpectShardError(lead, kUnservedShard, ErrorCode::kUnavailable);
+  network->RunFor(5s);
   ExpectShardError(lead, kUnservedShard, ErrorCode::kNotFound);
 }
 
@@ -438,6 +442,56 @@ TEST_F(AbsenceTest, VersionOfWeightZeroDoesNotReplaceAnAwaitedOne) {
   restart_host();
   network->RunFor(30s);
   expect_reply("v2/0/query");
+}
+
+// K2186, K2187 and K2189. Machine 3 has the version of weight 0.
+TEST_F(AbsenceTest, VersionOfWeightZeroDoesNotReplaceOneThatMayStillRun) {
+  const auto start_versions = [&] {
+    Start({.listed_count = 4});
+    GetMachine(1).Serve({0}, "v1");
+    GetMachine(3).Submit(
+        ServeRequest{AddressedNetwork::kService, {.shard_ids = {0}, .version = "v2", .weight = 0}});
+    network->RunFor(5s);
+  };
+  const auto expect_no_reply = [&](const char* trigger, Duration delay) {
+    network->RunFor(delay);
+    SCOPED_TRACE(trigger);
+    ExpectShardError(GetMachine(0), 0, ErrorCode::kUnavailable);
+  };
+  start_versions();
+  Isolate(1);
+  network->RunFor(20s);
+  GetMachine(2).Serve({0}, "v1");
+  network->RunFor(1s);
+  GetMachine(2).Disconnect();
+  expect_no_reply("another replica ends", 10s);
+
+  start_versions();
+  network->is_blocked = [](size_t /*from*/, size_t to) { return to == 0; };
+  GetMachine(2).Serve({0}, "v1");
+  network->RunFor(20ms);
+  network->is_blocked = nullptr;
+  GetMachine(1).Disconnect();
+  expect_no_reply("a push is lost", 20ms);
+
+  start_versions();
+  GetMachine(1).Kill();
+  GetMachine(1).StartListed();
+  GetMachine(1).Disconnect();
+  SetPendingRenewals(1, PendingRenewals::kWithShardIds);
+  network->RunFor(3s);
+  Isolate(1);
+  expect_no_reply("the host falls silent before a renewal", 1min);
+}
+
+// K2166.
+TEST_F(AbsenceTest, ShardOfAnotherVersionIsNotAbsentForAGatherThatNamesNone) {
+  Start({.listed_count = 2});
+  GetMachine(0).Serve({0, 1}, "v1");
+  GetMachine(1).Serve({2}, "v2");
+  network->RunFor(5s);
+  EXPECT_THAT(WaitForGather(GetMachine(0).Gather({0, 1, 2, kUnservedShard}, "", 1s)).errors,
+              ElementsAre(Pair(2, ErrorCode::kUnavailable), Pair(3, ErrorCode::kNotFound)));
 }
 
 // K2111.

@@ -89,6 +89,11 @@ bool Directory::HasBeenPaused() const {
   return rings_.GetHostCount() > 0 && services_.now > last_heartbeat_time_ + kMaxHeartbeatInterval;
 }
 
+bool Directory::MayHaveMissedChanges() const {
+  return HasBeenPaused() || services_.now < std::max({divided_end_time_, missed_push_end_time_,
+                                                      pause_evidence_expiry_});
+}
+
 std::string Directory::DescribeUncertainty(const ShardQuery& query) const {
   if (!IsLoaded()) return "it has not loaded its directory";
   if (const std::optional<HostId> host = table_.FindEarlierReplica(query))
@@ -98,8 +103,7 @@ std::string Directory::DescribeUncertainty(const ShardQuery& query) const {
                ? fmt::format("a process on host {} has yet to renew its registration", *host)
                : fmt::format("host {} does not respond", *host);
   }
-  if (services_.now < std::max(divided_end_time_, missed_push_end_time_) || HasBeenPaused())
-    return "it has been cut off from other hosts";
+  if (MayHaveMissedChanges()) return "it has been cut off from other hosts";
   return {};
 }
 
@@ -237,7 +241,18 @@ void Directory::HandleFrame(const DatagramOrigin& origin, const RecordFrame& fra
       table_.AddLostRecord(frame, std::move(*bytes));
     return;
   }
-  if (stored == nullptr) return;
+  if (stored == nullptr) {
+    // A host of 0.7.0 names a silent member, but sends neither its record nor its age.
+    if (!IsLoaded() && frame.version.state == RecordState::kSuspected &&
+        !peers_.HasCapability(origin.peer, Capability::kVersionFinality)) {
+      RecordFrame lost = frame;
+      lost.membership_seconds = UINT16_MAX;
+      table_.AddLostRecord(lost, Encode(HostRecord{.link_kbps = 1,
+                                                   .is_joiner = frame.host >= kFirstJoinerId,
+                                                   .awaits_renewals = true}));
+    }
+    return;
+  }
   if (!IsLoaded() && frame.size > 0 && stored->version.boot_id != frame.version.boot_id)
     HandleEarlierIncarnation(frame);
   if (!is_pushed) return;
@@ -339,7 +354,7 @@ void Directory::SendDigest(HostId peer, bool is_response) {
 
 void Directory::SendHeartbeat() {
   heartbeat_timer_.SetLazily(services_.now + kDigestInterval);
-  if (HasBeenPaused()) divided_end_time_ = services_.now + kDivisionEvidenceLifetime;
+  if (HasBeenPaused()) pause_evidence_expiry_ = services_.now + kDivisionEvidenceLifetime;
   last_heartbeat_time_ = services_.now;
   missing_counts_ = {missing_counts_.back(), peers_.GetMissingCount()};
   if (!IsGossiping()) return;

@@ -53,7 +53,8 @@ class Directory {
   }
   // Whether a registration of the service that has a weight may be missing from look-ups.
   [[nodiscard]] bool MayLackWeightedVersion(uint32_t owner_uid, std::string_view service) const {
-    return !IsLoaded() || table_.MayLackWeightedVersion(owner_uid, service);
+    return !IsLoaded() || MayHaveMissedChanges() ||
+           table_.MayLackWeightedVersion(owner_uid, service);
   }
   // Increases whenever the result of a look-up may have changed.
   [[nodiscard]] uint64_t GetChangeCount() const { return table_.GetChangeCount(); }
@@ -137,6 +138,7 @@ class Directory {
   // Why the directory may lack the shard; empty if it is certain that no host serves it.
   [[nodiscard]] std::string DescribeUncertainty(const ShardQuery& query) const;
   [[nodiscard]] bool HasBeenPaused() const;
+  [[nodiscard]] bool MayHaveMissedChanges() const;
   void HandlePullEnd(PullResult result);
   void HandleLoadChange();
   void AddSuccessorsAsSources();
@@ -170,6 +172,8 @@ class Directory {
   HostId load_source_ = kUnknownHost;    // The last host that has shown an active directory.
   size_t heartbeat_count_ = 0;
   Time last_heartbeat_time_;
+  // No digest or pull ends it, since the socket may hold digests from the whole pause.
+  Time pause_evidence_expiry_ = Time::min();
   // Peers::GetMissingCount at the last two heartbeats; the earlier first.
   std::array<int64_t, 2> missing_counts_{};
   Time missed_push_end_time_ = Time::min();  // Until then, a digest may still show a missed push.

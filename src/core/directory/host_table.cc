@@ -17,6 +17,13 @@ uint32_t HashLabel(const std::string& label) {
                       : static_cast<uint32_t>(ComputeChecksum(std::as_bytes(std::span(text)))) | 1;
 }
 
+size_t CountRegisteredShards(const HostRecord& record) {
+  size_t count = 0;
+  for (const ShardRegistration& registration : record.registrations)
+    count += registration.shard_ids.size();
+  return count;
+}
+
 // A replica of the query's shard, which must be `only_host` if that is set.
 std::optional<HostId> FindIndexedReplica(const ServiceEntry* entry, const ShardQuery& query,
                                          std::optional<HostId> only_host = std::nullopt) {
@@ -53,7 +60,7 @@ bool HostTable::MergeRecord(HostId host, const RecordVersion& version,
   const bool has_restarted = previous != nullptr && previous->version.boot_id != version.boot_id;
   StoredRecord& stored = store_.SetVersion(services_.now, host, version);
   unconfirmed_hosts_.insert(host);
-  stored.awaits_renewals = record && record->awaits_renewals;
+  if (record) stored.awaits_renewals = record->awaits_renewals;
   if (version.state == RecordState::kSuspected) {
     stored.membership_end_time = services_.now + kTombstoneLifetime;
     AddLostHost(host);
@@ -99,6 +106,7 @@ void HostTable::AddLostRecord(const RecordFrame& frame, std::vector<std::byte> b
     return;
   StoredRecord& stored = store_.SetVersion(services_.now, host, frame.version);
   stored.bytes = std::move(bytes);
+  stored.awaits_renewals = record->awaits_renewals;
   stored.membership_end_time =
       services_.now + std::min<Duration>(frame.membership_seconds * 1s, kTombstoneLifetime);
   SetRecordLost(host, stored, true);
@@ -257,7 +265,7 @@ bool HostTable::MayLackWeightedVersion(uint32_t owner_uid, std::string_view serv
   const ServiceEntry* lost = lost_index_.FindService(owner_uid, service);
   const auto may_have_weight = [&](HostId host) {
     const StoredRecord* stored = store_.Find(host);
-    return stored == nullptr || stored->IsLive() ||
+    return stored == nullptr || stored->awaits_renewals ||
            (lost != nullptr && lost->HasWeight() && lost->registration_counts.contains(host));
   };
   return FindUnconfirmedHost(may_have_weight).has_value();
@@ -277,23 +285,32 @@ void HostTable::AwaitRenewals(HostId host, std::span<const ShardRegistration> re
     renewals_.EraseRenewedShards(host, DecodeHostRecord(store_.Find(host)->bytes)->registrations);
 }
 
-void HostTable::RecordShardChanges(HostId host, const StoredRecord& stored, bool has_restarted,
+void HostTable::RecordShardChanges(HostId host, StoredRecord& stored, bool has_restarted,
                                    const HostRecord* record) {
   const HostRecord old_record = DecodeHostRecord(stored.bytes).value_or(HostRecord());
   // The processes of a joiner that departs may be waiting for its restart.
   if (has_restarted || record == nullptr)
     renewals_.AddRegistrations(host, old_record.registrations, services_.now + kRenewalTimeout);
   for (const ShardRegistration& registration : old_record.registrations)
-    EraseReplacedShards(registration);
-  if (record != nullptr) renewals_.EraseRenewedShards(host, record->registrations);
+    EraseReplacedShards(stored, registration);
+  if (record == nullptr) return;
+  if (CountRegisteredShards(*record) > CountRegisteredShards(old_record))
+    stored.last_gain_time = services_.now;
+  renewals_.EraseRenewedShards(host, record->registrations);
 }
 
-void HostTable::EraseReplacedShards(const ShardRegistration& registration) {
+// A replica that has run beside a lost member says nothing about it.
+void HostTable::EraseReplacedShards(const StoredRecord& stored,
+                                    const ShardRegistration& registration) {
   for (const HostId host : lost_index_.ListReplicas(registration)) {
     StoredRecord& lost = *store_.Find(host);
+    if (stored.last_gain_time < lost.membership_end_time - kTombstoneLifetime &&
+        IsUnconfirmed(host))
+      continue;
     SetRecordLost(host, lost, false);
     HostRecord record = *DecodeHostRecord(lost.bytes);
     EraseShards(record.registrations, {&registration, 1});
+    lost.awaits_renewals = record.awaits_renewals = true;  // It no longer has all of its shards.
     lost.bytes = Encode(record);
     SetRecordLost(host, lost, true);
   }

@@ -93,10 +93,10 @@ class HostTable {
   // Adds the registrations of `stored` to those of lost hosts, or removes them.
   void SetRecordLost(HostId host, StoredRecord& stored, bool is_lost);
   // Call before `record`, which is null for a departure, replaces the bytes of `stored`.
-  void RecordShardChanges(HostId host, const StoredRecord& stored, bool has_restarted,
+  void RecordShardChanges(HostId host, StoredRecord& stored, bool has_restarted,
                           const HostRecord* record);
-  // Removes the shards of a live host's `registration` from the records of lost hosts.
-  void EraseReplacedShards(const ShardRegistration& registration);
+  // Removes `registration`'s shards from the lost hosts that its host, with `stored`, has replaced.
+  void EraseReplacedShards(const StoredRecord& stored, const ShardRegistration& registration);
   void AddListedHosts();
   void ExpireRecords();
   void ExpireTombstone(HostId host, const StoredRecord& stored);

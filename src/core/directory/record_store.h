@@ -14,13 +14,14 @@ struct StoredRecord {
   // An encoded HostRecord. A suspected record keeps that of the last live version that arrived.
   std::vector<std::byte> bytes;
   Time change_time;
+  Time last_gain_time = Time::min();  // When a version last had more shards than the one before.
   // Of a suspected host. If it is not in the cluster file, only its shards count after this time.
   Time membership_end_time = Time::min();
   // Where this version is in the RecordPusher's log; 0 if it has not been queued.
   uint64_t log_position = 0;
   bool is_listed = false;        // It is live, or has been suspected only for a short time.
   bool is_lost = false;          // It was listed, and its suspicion has not been refuted.
-  bool awaits_renewals = false;  // As in the HostRecord.
+  bool awaits_renewals = false;  // As in `bytes`.
 
   [[nodiscard]] bool IsLive() const { return version.state == RecordState::kLive; }
 };

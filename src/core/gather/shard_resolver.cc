@@ -139,6 +139,17 @@ Error ShardResolver::ExplainFailure(const GatherRequest& request, size_t shard_i
                      request.service, version, shard_id)
         .value();
   }
+  // The caller would have taken another version.
+  if (!request.version && request.tree_version.GetVersion().empty() && service != nullptr &&
+      std::ranges::any_of(service->versions, [&](const auto& entry) {
+        return entry.second.weight_sum > 0 && entry.second.replicas.contains(shard_id);
+      })) {
+    return MakeError(
+               ErrorCode::kUnavailable,
+               "the gather has chosen version {:?} of service {:?}, and only another has shard {}",
+               version, request.service, shard_id)
+        .value();
+  }
   // A gather that has found no replica at all has chosen no version.
   const bool has_version = request.version || service != nullptr;
   return directory_.ExplainAbsence(
