@@ -23,6 +23,6 @@ of CPU time for each datagram (three seeds), so the fix itself overloaded the da
 
 **Cost**: One Status frame and its acknowledgement for each sender of a slow or dead receiver. A sender that registers costs its lead as much as a watching host.
 
-**Tests**: `SlowRelayTest`, whose tests failed without the fixes. `LeadPriorityTest` now drops these frames, so that it still tests the
+**Tests**: `SlowRelayTest`, whose tests failed without the fixes. `LeadPriorityTest` drops these frames, so that it still tests the
 receiver's relay. `status/starved_receiver_priority_split` held in 3 of 3 runs, but also in 2 of 2 without the fix, so it is no evidence.
 `status/unlisted_sender_priority_split` stops the receiver of an unlisted sender. `status/unlisted_sender_of_short_query` does that with a timeout of 340 ms.

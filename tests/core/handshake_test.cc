@@ -104,8 +104,8 @@ TEST(HandshakePacerTest, UnansweredHandshakesDelayLaterOnes) {
   for (const SimulatedDatagram& datagram : node.GetDatagrams()) peers.insert(datagram.destination);
   const HandshakeOptions options;
   EXPECT_GE(peers.size(), options.burst_size + options.window_size);
-  // The search for the witness set has its own first hosts, and its own window.
-  EXPECT_LE(peers.size(), options.burst_size + 2 * options.window_size + kRegistrarCount);
+  // The search for the witness set has its own window. Its first hosts are among these.
+  EXPECT_LE(peers.size(), options.burst_size + 2 * options.window_size);
 }
 
 TEST(ReplayWindowTest, AcceptsEachNumberOnceInAnyOrder) {

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/available_cpus.h"
@@ -86,7 +87,9 @@ class IoThreadsTest : public ::testing::Test {
         if (datagram.verified_reply != nullptr) return replies.push_back(*datagram.verified_reply);
         uint32_t& sequence = sequences[datagram.peer].emplace_back();
         std::memcpy(&sequence, datagram.plaintext.data(), sizeof sequence);
-        EXPECT_EQ(datagram.plaintext.back(), static_cast<std::byte>(sequence));
+        const auto filler = datagram.plaintext.subspan(sizeof sequence);
+        EXPECT_EQ(std::ranges::count(filler, static_cast<std::byte>(sequence)), std::ssize(filler));
+        sizes[datagram.peer].push_back(datagram.plaintext.size());
       });
       threads->RunWaitingTask();
     }
@@ -114,6 +117,7 @@ class IoThreadsTest : public ::testing::Test {
   std::optional<DatagramSender> sender;
   std::optional<IoThreads> threads;
   size_t delivered_count = 0;
+  std::map<HostId, std::vector<size_t>> sizes;
   std::map<HostId, std::vector<uint32_t>> sequences;
   std::vector<PayloadRef> replies;
 };
@@ -138,10 +142,10 @@ TEST_F(IoThreadsTest, SendsEveryQueuedBatchInOrderBeforeItStops) {
 
 TEST_F(IoThreadsTest, KeepsTheDatagramsOfEachPeerIntactAndInOrder) {
   constexpr uint32_t kRoundSize = 15;  // Fits in the default socket buffer.
-  constexpr uint32_t kDatagramCount = 200 * kRoundSize;
+  constexpr uint32_t kDatagramCount = 534 * kRoundSize;
+  const auto get_size = [](uint32_t sequence) { return kFullPlaintextBytes - sequence / 5 % 99; };
   for (uint32_t sequence = 0; sequence < kDatagramCount; ++sequence) {
-    for (TestHost& peer : peers)
-      peer.Commit({0}, sequence, kFullPlaintextBytes - sequence / 5 % 99);
+    for (TestHost& peer : peers) peer.Commit({0}, sequence, get_size(sequence));
     if (sequence % kRoundSize != kRoundSize - 1) continue;
     for (TestHost& peer : peers) peer.link->Flush(Clock::now());
     ASSERT_NO_FATAL_FAILURE(DeliverUntil(peers.size() * (sequence + 1 - kRoundSize / 2)));
@@ -149,7 +153,11 @@ TEST_F(IoThreadsTest, KeepsTheDatagramsOfEachPeerIntactAndInOrder) {
     ASSERT_TRUE(socket->ReplaceSendSocket(0));
   }
   DeliverUntil(peers.size() * kDatagramCount);
-  for (HostId host = 1; host <= 3; ++host) EXPECT_EQ(sequences[host], MakeSequence(kDatagramCount));
+  for (HostId host = 1; host <= 3; ++host) {
+    ASSERT_EQ(sequences[host], MakeSequence(kDatagramCount));
+    for (const uint32_t sequence : sequences[host])
+      ASSERT_EQ(sizes[host][sequence], get_size(sequence)) << sequence;
+  }
 }
 
 TEST_F(IoThreadsTest, FullQueueLeavesDatagramsInTheSocketUntilTheLoopCatchesUp) {

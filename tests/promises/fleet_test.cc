@@ -154,7 +154,6 @@ struct FleetSize {
 };
 
 // A tenth of the running hosts fail, and at that moment the operation starts on one host in 50.
-// A drain starts only once deputies have taken over the sets of the failed hosts.
 class FleetOperationTest : public FleetTest,
                            public testing::WithParamInterface<std::tuple<FleetSize, Operation>> {
  protected:
@@ -250,9 +249,11 @@ class FleetOperationTest : public FleetTest,
       for (const HostId witness : GetHistory(owner).witnesses) had_quorum_[witness] = false;
     }
     KillHosts(down_hosts_);
-    if (is_drain) cluster->RunFor(NodeOptions().host_loss_timeout + 10s);
     if (GetOperation() == Operation::kRemoval) cluster->SetMembers(down_hosts_, false);
   }
+
+  // Starts the operation on `chosen_hosts_`. Each that has a quorum must serve within `timeout`.
+  void ExpectServiceWithin(Duration timeout);
 
   std::vector<HostId> down_hosts_;
   std::vector<HostId> chosen_hosts_;
@@ -263,15 +264,14 @@ class FleetOperationTest : public FleetTest,
   size_t quorum_count_ = 0;  // Of the other hosts.
 };
 
-TEST_P(FleetOperationTest, HostWithAQuorumServesWithinTenSeconds) {
-  FailHosts();
+void FleetOperationTest::ExpectServiceWithin(Duration timeout) {
   const Time start_time = cluster->GetTime();
   std::vector<bool> has_quorum;
   for (const HostId host : chosen_hosts_) has_quorum.push_back(StartOperation(host));
   // A request that waits for a `recover` fails, so the coflows start once the host is ready.
   std::vector<Duration> times(chosen_hosts_.size(), Duration::max());
   std::vector<Log> sends(chosen_hosts_.size());
-  while (cluster->GetTime() < start_time + 10s) {
+  while (cluster->GetTime() < start_time + timeout) {
     cluster->RunFor(20ms);
     for (size_t index = 0; index < chosen_hosts_.size(); ++index) {
       const HostId host = chosen_hosts_[index];
@@ -301,6 +301,32 @@ TEST_P(FleetOperationTest, HostWithAQuorumServesWithinTenSeconds) {
   fmt::print("{} of {} hosts had a quorum; {} served within {} ms; {:.1f}% of all had a quorum\n",
              std::ranges::count(has_quorum, true), chosen_hosts_.size(), served_count,
              max_time / 1ms, 100.0 * quorum_count_ / other_hosts_.size());
+}
+
+TEST_P(FleetOperationTest, HostWithAQuorumServesWithinTenSeconds) {
+  FailHosts();
+  // FleetDrainTest covers the time in which deputies take over the sets of the failed hosts.
+  if (GetOperation() == Operation::kDrain) cluster->RunFor(NodeOptions().host_loss_timeout + 10s);
+  ExpectServiceWithin(10s);
+}
+
+using FleetDrainTest = FleetOperationTest;
+INSTANTIATE_TEST_SUITE_P(Small, FleetDrainTest,
+                         testing::Values(std::tuple(FleetSize{100, 100}, Operation::kDrain)));
+
+TEST_P(FleetDrainTest, DrainThatStartsWithTheFailureWaitsOnlyForHostLossTimeout) {
+  // Each draining host is a witness of a failed host, so it must wait for that host's deputy.
+  for (const HostId host : chosen_hosts_) {
+    const auto owner = std::ranges::find_if(other_hosts_, [&](HostId other) {
+      return ContainsHost(GetHistory(other).witnesses, host);
+    });
+    ASSERT_NE(owner, other_hosts_.end());
+    down_hosts_.push_back(*owner);
+    other_hosts_.erase(owner);
+  }
+  FailHosts();
+  ASSERT_TRUE(had_quorum_.at(chosen_hosts_[0]) || had_quorum_.at(chosen_hosts_[1]));
+  ExpectServiceWithin(NodeOptions().host_loss_timeout + 10s);
 }
 
 const auto kOperations =

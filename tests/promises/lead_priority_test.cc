@@ -4,7 +4,10 @@
 namespace coflow {
 namespace {
 
-class LeadPriorityTest : public ScenarioTest {
+// What becomes of the lead's requests that another host announce a demotion to host 15.
+enum class ProxyMode : uint8_t { kDropped, kConnected, kPartitioned };
+
+class LeadPriorityTest : public ScenarioTest, public testing::WithParamInterface<ProxyMode> {
  protected:
   void StartRecording(size_t host_count, Duration rtt = 100us) {
     Start({.host_count = host_count,
@@ -13,16 +16,28 @@ class LeadPriorityTest : public ScenarioTest {
     cluster->GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       if (datagram.has_payload)
         (datagram.queue == kDemotedQueue ? demoted_time_ : normal_time_) = cluster->GetTime();
-      // A proxy would pass the status around a partition, so that no split would last until the
-      // heal.
-      if (HasFrame<StatusProxyFrame>(datagram)) return false;
       // Host 16 must learn the status from its receiver.
-      return datagram.source != 0 || datagram.destination != 16 || !HasFrame<StatusFrame>(datagram);
+      if (HasFrame<StatusProxyFrame>(datagram) &&
+          (GetParam() == ProxyMode::kDropped || datagram.destination == 16))
+        return false;
+      return datagram.source == 15 || datagram.destination != 16 ||
+             !HasFrame<StatusFrame>(datagram);
     });
   }
+  // Cuts host 15 off from the lead, or with kPartitioned from all hosts but its sender.
+  void PartitionReceiver() {
+    std::vector<HostId> peers{0};
+    for (HostId host = 1; GetParam() == ProxyMode::kPartitioned && host < 30; ++host) {
+      if (host != 15 && host != 16) peers.push_back(host);
+    }
+    cluster->GetFabric().Partition(peers, PartitionDirection::kBoth, {15});
+    has_connected_proxy_ = GetParam() == ProxyMode::kConnected;
+  }
+  // A connected proxy must have ended the split during the partition. In every other case the split
+  // must have lasted until the heal, or the test would check nothing.
   void ExpectOnePrioritySoon() {
     const Time heal_time = cluster->GetTime();
-    ASSERT_GT(normal_time_, heal_time - 50ms);
+    ASSERT_EQ(normal_time_ < heal_time - 50ms, has_connected_proxy_);
     cluster->RunFor(2s);
     EXPECT_GT(demoted_time_, heal_time);
     EXPECT_LT(normal_time_ - heal_time, 200ms);
@@ -34,11 +49,15 @@ class LeadPriorityTest : public ScenarioTest {
   }
 
  private:
+  bool has_connected_proxy_ = false;
   Time normal_time_;
   Time demoted_time_;
 };
+INSTANTIATE_TEST_SUITE_P(Proxies, LeadPriorityTest,
+                         testing::Values(ProxyMode::kDropped, ProxyMode::kConnected,
+                                         ProxyMode::kPartitioned));
 
-TEST_F(LeadPriorityTest, RestartInALargeClusterDemotesEverySenderOfAQuery) {
+TEST_P(LeadPriorityTest, RestartInALargeClusterDemotesEverySenderOfAQuery) {
   StartRecording(300);
   Launch(0, {.timeout = 1s, .flows = {{0, 270, 1}, {1, 280, 290}}}, 1'500'000);
   cluster->RunFor(50ms);
@@ -69,14 +88,14 @@ TEST_F(LeadPriorityTest, RestartedLeadDoesNotAssumeThatItsOwnFlowsAreUndemoted) 
   }
 }
 
-TEST_F(LeadPriorityTest, ResumedDemotionReachesAReceiverAfterAPartition) {
+TEST_P(LeadPriorityTest, ResumedDemotionReachesAReceiverAfterAPartition) {
   for (Duration delay = 2s; delay < 2400ms; delay += 100ms) {
     StartRecording(30);
     Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 10, 11}, {1, 15, 16}, {2, 20, 21}}});
     Open(coflow);
     for (const size_t index : {0, 1}) Send(coflow, coflow.flows[index], 20 << 20);
     cluster->RunFor(500ms);
-    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+    PartitionReceiver();
     Restart(0);
     cluster->RunFor(delay);
     cluster->GetFabric().HealPartitions();
@@ -84,14 +103,14 @@ TEST_F(LeadPriorityTest, ResumedDemotionReachesAReceiverAfterAPartition) {
   }
 }
 
-TEST_F(LeadPriorityTest, MissReachesAReceiverAfterAPartitionThatOutlastsTheRetryPeriod) {
+TEST_P(LeadPriorityTest, MissReachesAReceiverAfterAPartitionThatOutlastsTheRetryPeriod) {
   for (Duration delay = 1s; delay < 2s; delay += 250ms) {
     StartRecording(30);
     const Coflow coflow = Launch(0, MakeLateOptions(12s, {{0, 10, 11}, {1, 15, 16}}), 16 << 20);
     ASSERT_TRUE(cluster->RunUntil([&] { return !coflow.watch->replies.empty(); }));
     ASSERT_EQ(coflow.watch->GetLast<StatusUpdate>()->status, Status::kAdmitted);
     cluster->RunFor(500ms);
-    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+    PartitionReceiver();
     for (const HostId sender : {11, 16}) GetHost(sender).Pause();
     cluster->RunFor(80s);
     for (const HostId sender : {11, 16}) GetHost(sender).Resume();
@@ -101,7 +120,7 @@ TEST_F(LeadPriorityTest, MissReachesAReceiverAfterAPartitionThatOutlastsTheRetry
   }
 }
 
-TEST_F(LeadPriorityTest, RecoveringLeadRelaysTheDemotionThatAnotherReceiverKnows) {
+TEST_P(LeadPriorityTest, RecoveringLeadRelaysTheDemotionThatAnotherReceiverKnows) {
   StartRecording(30, /*rtt=*/5ms);
   // Their facts make the catch-up take over half a second.
   for (int count = 0; count < 3000; ++count) {
@@ -112,7 +131,7 @@ TEST_F(LeadPriorityTest, RecoveringLeadRelaysTheDemotionThatAnotherReceiverKnows
   Open(coflow);
   Send(coflow, coflow.flows[1], 20 << 20);
   cluster->RunFor(100ms);
-  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+  PartitionReceiver();
   Send(coflow, coflow.flows[0], 100 << 20);
   cluster->RunFor(1s);
   GetHost(0).Kill();
@@ -121,13 +140,13 @@ TEST_F(LeadPriorityTest, RecoveringLeadRelaysTheDemotionThatAnotherReceiverKnows
   ExpectOnePrioritySoon();
 }
 
-TEST_F(LeadPriorityTest, RecoveringLeadRepeatsTheDemotionThatOnlyItsDiskKnows) {
+TEST_P(LeadPriorityTest, RecoveringLeadRepeatsTheDemotionThatOnlyItsDiskKnows) {
   StartRecording(30);
   Coflow coflow = Create(0, MakeLateOptions(20s, {{0, 10, 11}, {1, 15, 16}}));
   Open(coflow);
   Send(coflow, coflow.flows[1], 20 << 20);
   cluster->RunFor(100ms);
-  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+  PartitionReceiver();
   Send(coflow, coflow.flows[0], 100 << 20);
   cluster->RunFor(1s);
   for (const HostId host : {0, 1, 2, 10, 11}) GetHost(host).Kill();

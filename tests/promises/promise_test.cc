@@ -54,12 +54,14 @@ TEST_F(PromiseTest, BulkCoflowWithoutWitnessesIsUnavailableUntilTheyReturn) {
               testing::HasSubstr("host 1 does not respond, host 2 does not respond"));
   cluster->RunFor(200s);
   EXPECT_EQ(GetHost(0).GetMetrics().lagging_witnesses, 2U);
+  EXPECT_EQ(GetHost(0).GetMetrics().unreachable_peers, 2U);
   ASSERT_TRUE(GetHost(1).Start());
   cluster->RunFor(1s);
   EXPECT_THAT(GetStatuses(GetHost(0).Submit(WatchRequest{coflow.spec})),
               ElementsAre(Status::kMissed));
   cluster->RunFor(200s);
   EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
+  EXPECT_EQ(GetHost(0).GetMetrics().unreachable_peers, 0U);
   EXPECT_EQ(GetHost(0).GetMetrics().own_facts, 0U);
 }
 
