@@ -172,13 +172,9 @@ std::optional<ReadFailureCause> DiskHistory::FindLossOfBytes(const FailedFlowRea
     bool is_present = false;
     for (Checkpoint& checkpoint : checkpoints) {
       const Presence presence = FindOnDisks(checkpoint, has_attempt);
-      // A repeated Send writes a copy on which nothing relies until the receiver has stored it.
-      const bool is_back =
-          presence.is_after_fault &&
-          (!presence.is_before_fault || has_attempt(checkpoint.disks[read.receiver].GetContents()));
-      if (is_back) {
+      if (presence.is_after_fault) {
         destroyed_until = std::min(destroyed_until, checkpoint.time + kRediscoveryTime);
-      } else if (!presence.is_after_fault && presence.is_before_fault) {
+      } else if (presence.is_before_fault) {
         destroyed_until = kNever;
       }
       is_present = presence.is_after_fault;
