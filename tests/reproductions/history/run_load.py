@@ -37,6 +37,7 @@ EXCLUSIVE_FAULTS = [
     "add-host",
     "drain-host",
     "lose-host",
+    "omit-host",
     "rotate-key",
     "drain-undrain",
     *PROCEDURES,
@@ -429,7 +430,7 @@ class Load:
                     break
                 await asyncio.sleep(0.3)
 
-    async def remove_host(self, host, signal_number, delay):
+    async def remove_host(self, host, signal_number, delay, is_declared=True):
         cluster = self.cluster
         await cluster.stop_node(host, signal_number)
         for uid in cluster.uids:
@@ -438,7 +439,8 @@ class Load:
         cluster.record_event("host_removed", host=host, was_drained=signal_number == signal.SIGTERM)
         await asyncio.sleep(delay)
         cluster.hosts.remove(host)
-        cluster.settings["removed_host_ids"] = [*cluster.settings.get("removed_host_ids", []), host]
+        if is_declared:
+            cluster.settings.setdefault("removed_host_ids", []).append(host)
         self.snapshots.pop(host, None)
         await self.reload_hosts(cluster.hosts)
 
@@ -530,9 +532,9 @@ class Load:
                     "drain", "--timeout", f"{int(duration * 1000) + 1}ms", host=host, timeout=90
                 )
                 await self.run_recorded_command("undrain", host=host)
-            elif kind == "lose-host":
+            elif kind in ("lose-host", "omit-host"):
                 self.active_hosts.remove(host)
-                await self.remove_host(host, signal.SIGKILL, duration)
+                await self.remove_host(host, signal.SIGKILL, duration, kind == "lose-host")
             elif kind == "rotate-key":
                 await cluster.run_command("key", "add", cluster.key_file)
                 key_ids = [
@@ -649,7 +651,7 @@ class Load:
                     host = rng.choice(sorted(cluster.daemon_paths))
                 if cluster.storeless_hosts and kind not in EXCLUSIVE_FAULTS and rng.random() < 0.3:
                     host = rng.choice(sorted(cluster.storeless_hosts))
-                if kind in ("drain-host", "lose-host") and len(self.active_hosts) <= 3:
+                if kind in ("drain-host", "lose-host", "omit-host") and len(self.active_hosts) <= 3:
                     kind = "add-host"
                 if kind in LINK_FAULTS or host not in victims:
                     faults.append(self.inject_fault(random.Random(rng.random()), kind, host))
@@ -681,11 +683,14 @@ class Load:
                     await read_and_release(coflow, host)
 
         async def read_and_release(coflow, host):
-            async def make_call(operation, **arguments):
+            async def run_call(operation, **arguments):
                 future = coflow.start_call(host, operation, is_final=True, **arguments)
                 self.start_task(future)
                 timeout = 60 if coflow.lead in self.cluster.hosts else 0.5
-                return (await support.wait_for_call(future, timeout)).get("error")
+                return await support.wait_for_call(future, timeout)
+
+            async def make_call(operation, **arguments):
+                return (await run_call(operation, **arguments)).get("error")
 
             options = {"allow_unknown_status": True}
             if await make_call("read") in SALVAGE_ERRORS:
@@ -697,8 +702,8 @@ class Load:
                             if receiver == host
                         )
                     )
-            for _ in range(3):  # A Release fails with a concurrent Read of its client.
-                if await make_call("release") != "OutcomeUnknownError":
+            for _ in range(3):  # A Release fails if an earlier, concurrent Read of its client does.
+                if "earlier Read" not in (await run_call("release")).get("message", ""):
                     break
 
         await asyncio.gather(*map(finish_coflow, self.coflows))

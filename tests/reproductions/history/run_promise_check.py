@@ -26,6 +26,7 @@ MIXES = {
     "membership": "kill pause split empty-disk add-host drain-host lose-host",
     "combined": "kill split old-disk many-disks early-recover full-disk wrong-file drain-host",
     "upgrade": "kill pause split upgrade upgrade upgrade upgrade upgrade",
+    "omission": "kill pause split omit-host omit-host",
 }
 
 
