@@ -132,3 +132,23 @@ excused any later loss of the history. It now applies only if a listed host has 
 **Four transcript tests of grant expiry have later times**, since a reply's grant lasts 180 ms instead of 90. They are as strict for that lifetime: each grant is at most 11 ms past it, and would be valid if its delay were ignored.
 The product has less margin, though: 20 ms below P3's limit instead of 110. An `initial_rtt` above 30 ms now takes the lifetime past 200 ms. On real processes,
 `coflow bench --faults random --fault-interval 100ms --duration-s 20` with seeds 31471 to 31473 had 515 faults and 1,484 demotions. It found no violation, and the longest split priority was 35 ms.
+
+## The fifth review
+
+This model-run review checked the tests that were listed as loosened or flaky. Its author wrote none of those changes, and judged by reading unless a row names a run. Its own changes have had no second review.
+
+| Id | Test | Verdict |
+|---|---|---|
+| U48 | `CampaignVariantTest` | **Right.** It has the same 40 seeds and assertions, and no promise depends on CTest's timeout |
+| U49 | The exemption for rollbacks | **Right.** It is no wider than the fault model's exception, and needs a fact of that coflow on the rolled-back disk. It excused 3 violations in 500 `many-disks` seeds. It covers an erasure only after a miss, whose flows expire. The checker still does not verify that no reachable host knew of the success |
+| U50 | Three excuses | **One is removed:** that for the erased copy of a repeated `Send`, which could hide [K1708](bugs/bug-1708-repeated-send-last-copy.md). Seeds 201143 and 75120192 pass without it, as do 300 of `many-disks` and 150 of `durability`. **Two stay.** Seed 904072 fails without its own, by an error that the fault model allows. That for a lost lead is a documented limit, and the bytes must still be read. 60 seeds pass without it, which is too few against 4 failures in 1,000. It still covers all coflows of such a lead |
+| U51 | 10 s more for trees | **Restored earlier**, with the fix of U35 |
+| U52 | 256 bytes for each group | **Right.** The permanent records grow with the cluster, so no constant fits. No group of a coflow may remain, and below 32 groups the limit is lower than 8 KiB |
+| U53 | The load on real daemons | **Restored:** the mix `omission` omits hosts for good, and one run of 25 s with three omissions held. A `Release` is repeated only if it failed with an earlier `Read`, which the checker verifies. Exit status 1 is **right**: a stop that cannot sync is not clean |
+| U54 | `FleetOperationTest` | **Restored** as `FleetDrainTest`, whose drains start with the failure of a host that they witness. They take 27 s, so the limit is `host_loss_timeout` plus 10 s: the witnesses of a silent host are promised no earlier. The cases of 2,000 hosts take minutes, stay disabled, and were not run |
+| U55 | `--assume-current` | **Right**, and not run. A host without most of its voters cannot rule out a replacement, and no disk is rolled back, so the operator's assertion is true. With labels and one failed rack, no host may need it. `rack_removed` still does not bound how many hosts need it otherwise |
+| U56 | The id order | **Right.** Those tests aim faults at voters by id. `FleetTest`, the campaigns and the scripts use the hash order |
+| U57 | Limits and lost checks | **Restored:** `unreachable_peers`, and the size and every byte of 24,030 datagrams in `IoThreadsTest`. The 93 peers are now 80, the exact count: the search's window of 8 replaces 6 witnesses. The 1,152 idle datagrams are **right**: 1,120 are the heartbeats of the design, and a run has exactly those |
+| U58 | Three setups | **Right.** Only 0.5.0 writes such small segments, and the tested build must still free them. Four restored hosts let 0.3.0 complete for every key, and the bytes are still compared. `AdmissionGate` skips an update by design, and a node repeats its limits every 50 ms |
+| U59 | Two flaky tests | **The script is fixed.** Its large flows were demoted, which gives the shedder no sample. Small ones behind a slow interface were shed in 6 of 6 runs. **`OverloadTest` is unchanged, and shows a bug.** It is deterministic, but any change of timing draws another run. Almost nothing completes in its first second, and in some runs shedding lapses in the other: [K2230](bugs/bug-2230-shedding-lapses-under-steady-overload.md) |
+| | `LeadPriorityTest` | It dropped every `StatusProxyFrame`. It now also runs with a proxy that reaches the receiver, and with one that is cut off until the heal. Five of those cases fail if a proxy announces nothing |

@@ -25,8 +25,8 @@ Unless an entry names a later build, its figures were measured on 0.5.0 or earli
   The simulator excuses `data_loss` under a wrong `removed_host_ids` if no listed host has a copy.
 - `check_history.py` does not know the fault model's exception, which a restore by `rsync` can [rarely meet](directory-id.md#what-remains). It also reports `G6 handler ran twice` if a paused shard
   reads the requests of two incarnations of a lead after the pause, as in seed 31417 of `upgrade` on three hosts.
-- `OverloadTest.RetransmissionsDoNotAddToTheOverload` is close to its floor of 5 of 231 coflows. With 14 CPU times from 119.5 to 121 µs, its `crossed` run completed 4 to 26 before the `recovery_id` and 2 to 23 after, 11 on average both times.
-- All of `tests/reproductions` last ran at commit 9944feb0. The scripts in `store`, `history`, `operations` and `connectors` have since run only for the severe bugs. `history/shed_read_names_no_missing_flow` misses its trigger in most runs.
+- `OverloadTest.RetransmissionsDoNotAddToTheOverload` is close to its floor of 5 of 231 coflows. Its count varies from 2 to 26 with any change of timing, partly through [K2230](bugs/bug-2230-shedding-lapses-under-steady-overload.md).
+- All of `tests/reproductions` last ran at commit 9944feb0. The scripts in `store`, `history`, `operations` and `connectors` have since run only for the severe bugs.
   On a quarter of a CPU, `gather/dead_optional_leaf_sheds_root_gathers` sheds 2,200 of 3,000 gathers where 0.6.0 sheds 1,300. Both are then overloaded: 36 and 340 completed, against 254 and 356.
 - Three earlier runs of the [check with an operator](operator-check.md) had undiagnosed priority splits of 0.4 to 0.5 s on loaded machines. None recurred [before 0.7.0](release-checks.md).
 - `coflow bench --faults random` and `lab/audit` have no operator, so they fail if a host needs `coflow recover`, or a drain `coflow orphans prune`.
