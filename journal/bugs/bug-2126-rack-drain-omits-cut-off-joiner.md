@@ -1,6 +1,6 @@
 # K2126: `drain --rack` exits with 0 without a joiner that has never responded to it
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the operator's tools. It remains of K1744: release 0.7.0 drains no joiner of a rack.
@@ -10,6 +10,8 @@ that does not respond counts as not drained. `undrain --rack` likewise exits wit
 
 **Cause** `DrainCommand::UpdateHosts` drops each joiner that the directory no longer lists, whether it has stopped or has only become silent.
 
-**What remains** The command could drop only the joiners that have departed, or name the silent ones. No fix has been tried.
+**Fix** The rack includes each silent joiner for as long as the directory counts it as a member, which is 10 minutes.
 
-**Tests** `operations/rack_drain_omits_cut_off_joiner`, which is expected to fail.
+**Cost** A drain waits for that long after a joiner of the rack was killed.
+
+**Tests** `test_drain_of_a_rack_waits_for_a_silent_joiner`. Script: `operations/rack_drain_omits_cut_off_joiner`.

@@ -25,10 +25,14 @@ Result<RackHosts> ListRackHosts(AdminClient& admin, const nlohmann::json& info,
       if (is_selected(host.rack)) hosts.names[host.id] = host.name;
     }
   }
-  const Result<HostRecords> records = LoadHostRecords(admin);
-  if (!records) return tl::unexpected(records.error());
+  Result<DirectoryListing> listing = LoadDirectoryListing(admin);
+  if (!listing) return tl::unexpected(listing.error());
+  // A silent joiner may only be cut off.
+  for (const auto& [id, record] : listing->lost_records) {
+    if (record.at("is_joiner").get<bool>()) listing->records.emplace(id, record);
+  }
   ClusterConfig published;
-  for (const auto& [id, record] : *records) {
+  for (const auto& [id, record] : listing->records) {
     // A draining joiner of release 0.7.0 clears is_joiner.
     const bool is_joiner = record.at("is_joiner").get<bool>() ||
                            (id >= kFirstJoinerId && !hosts.listed_names.contains(id));

@@ -173,6 +173,20 @@ def test_commands_do_not_take_a_silent_seed_for_an_absent_one(
         assert result.returncode == 11 and "of the shards 0" in result.stderr
 
 
+def test_drain_of_a_rack_waits_for_a_silent_joiner(joiners):
+    """K2126."""
+    joiners.start_daemon("second", "--rack", "r1")
+    daemon = joiners.start_daemon("third", "--rack", "r1")
+    wait_until(lambda: "third" in joiners.list_hosts("first"))
+    daemon.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "third" not in joiners.list_hosts("first"))
+    result = joiners.run_cli("first", "drain", "--rack", "r1", "--timeout", "0")
+    assert result.returncode == 11 and "third: does not respond" in result.stdout
+    daemon.send_signal(signal.SIGCONT)
+    result = joiners.run_cli("first", "drain", "--rack", "r1", "--timeout", "100s")
+    assert result.returncode == 0 and "third: drained" in result.stdout
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_joiner_leaves_and_its_job_follows_it_to_another_id(joiners, signal_number):
     daemon = joiners.start_daemon("second")
