@@ -1,6 +1,6 @@
 # K2224: After `dlclose` of the library, a failed allocation crashes the program
 
-Status: open
+Status: fixed
 Severity: crash
 
 **Found by** the independent, model-run test of the fixes for overloads and clients. Release 0.7.0 does not have it.
@@ -10,4 +10,6 @@ The manual neither promises nor forbids unloading.
 
 **Cause** `RestoreHeapReserve` installs a `std::new_handler` that nothing removes, and the library is not linked with `-z nodelete`.
 
-**Tests** `clients/unloaded_library_leaves_new_handler`, which is expected to fail.
+**Fix** It is linked with `-z nodelete`.
+
+**Tests** `SharedLibrary.StaysLoaded`. Script: `clients/unloaded_library_leaves_new_handler`.

@@ -11,4 +11,6 @@ target_compile_features(coflow_shared INTERFACE cxx_std_20)
 target_include_directories(coflow_shared PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_libraries(coflow_shared PRIVATE coflow_runtime)
-target_link_options(coflow_shared PRIVATE LINKER:--version-script=${exports} LINKER:--gc-sections)
+# Its background threads and its new_handler outlive every client, so dlclose must not unmap it.
+target_link_options(coflow_shared PRIVATE LINKER:--version-script=${exports} LINKER:--gc-sections
+  LINKER:-z,nodelete)

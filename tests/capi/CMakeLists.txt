@@ -15,6 +15,8 @@ coflow_add_cluster_test(CApi.RunsOnLocalCluster 2 $<TARGET_FILE:capi_test>)
 if(NOT COFLOW_SANITIZER)
   coflow_add_cluster_test(CApi.SurvivesAnExhaustedHeap 2 $<TARGET_FILE:capi_memory_test>)
 endif()
+add_test(NAME SharedLibrary.StaysLoaded COMMAND readelf --dynamic $<TARGET_FILE:coflow_shared>)
+set_tests_properties(SharedLibrary.StaysLoaded PROPERTIES PASS_REGULAR_EXPRESSION NODELETE)
 add_test(NAME SharedLibrary.ExportsOnlyThePublicApi
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_exports.sh $<TARGET_FILE:coflow_shared>
     ${PROJECT_SOURCE_DIR}/include/coflow)
