@@ -879,6 +879,26 @@ TEST_F(OrphanTest, ReleaseYieldsBetweenItsSlicesButNoReadOvertakesIt) {
   EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
 }
 
+// K2240. A client can send its requests in another order than that of their ids.
+TEST_F(OrphanTest, ReleaseContinuesAfterAReadWithALowerIdHasArrivedBetweenItsSlices) {
+  constexpr ClientId kOtherClient = 1000;
+  const Coflow coflow = StoreFlows(3000, 10);
+  const ReadRequest read{.spec = coflow.spec, .flow_ids = {2999}};
+  ASSERT_EQ(GetError(GetHost(0).Submit(read)), std::nullopt);  // Renews the lease.
+  ReleaseRequest release{.spec = coflow.spec, .force_sync = true};
+  for (FlowId flow_id = 0; flow_id < 3000; ++flow_id) release.flow_ids.push_back(flow_id);
+  const Time now = GetHost(0).GetLocalTime();
+  Node& node = GetHost(0).GetNode();
+  node.HandleRequest(now, {kOtherClient, 2}, coflow.spec.owner_uid, release);
+  node.Poll(now);
+  node.HandleRequest(now, {kOtherClient, 1}, coflow.spec.owner_uid, read);
+  const Log later_read = GetHost(0).Submit(read);
+  cluster->RunFor(5s);
+  ASSERT_TRUE(later_read->is_finished);
+  EXPECT_EQ(GetError(later_read), ErrorCode::kNotFound);
+  EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
+}
+
 // K2172. The Release deletes the blob, but another process takes the space.
 TEST_F(OrphanTest, FailedReleaseAndAnUndoneRemovalAreNoDataLoss) {
   StartWithOptions({.copy_retention = 10s});

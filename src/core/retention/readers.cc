@@ -83,8 +83,8 @@ void Readers::HandleRecovery() {
 bool Readers::AnswerRequests() {
   if (changed_keys_.empty()) return false;
   for (const CoflowKey key : std::exchange(changed_keys_, {})) {
-    // A release waits for the earlier reads of its client, and any read for the slices of a
-    // release.
+    // A release starts after the earlier reads of its client, and any read waits for the slices
+    // of a release.
     std::optional<ClientId> reading_client;
     bool is_releasing = false;
     operations_.EraseIf(key, [&](RequestHandle /*handle*/, const Operation& operation) {
@@ -93,7 +93,8 @@ bool Readers::AnswerRequests() {
     });
     operations_.EraseIf(key, [&](RequestHandle handle, Operation& operation) {
       const bool is_read = operation.kind < Kind::kRelease;
-      if (!is_read && reading_client == handle.client) return false;
+      if (!is_read && reading_client == handle.client && !operation.IsBetweenReleaseSlices())
+        return false;
       const bool is_answered = !(is_read && is_releasing) && AnswerRequest(handle, operation);
       is_releasing |= !is_answered && operation.IsBetweenReleaseSlices();
       if (is_read && !is_answered) reading_client = handle.client;
