@@ -865,6 +865,25 @@ TEST_F(OrphanTest, ShutdownWritesTheRestOfALargeRelease) {
   EXPECT_THAT(ReadVerified(coflow, 0, 10), testing::ElementsAre(9999));
 }
 
+// K2242. The first slice releases nothing new.
+TEST_F(OrphanTest, ShutdownWritesTheRestOfAReleaseThatRepeatsIds) {
+  const Coflow coflow = StoreFlows(3000, 10);
+  ASSERT_EQ(GetError(StartRelease(coflow, 2500)), std::nullopt);
+  ReleaseRequest release{.spec = coflow.spec};
+  for (FlowId flow_id = 0; flow_id < 2999; ++flow_id) release.flow_ids.push_back(flow_id);
+  // The host's own client would repeat the request after the restart.
+  const Time now = GetHost(0).GetLocalTime();
+  Node& node = GetHost(0).GetNode();
+  node.HandleRequest(now, {/*client=*/1000, 1}, coflow.spec.owner_uid, release);
+  node.Poll(now);
+  node.PrepareShutdown(now);
+  GetHost(0).Wake();
+  cluster->RunFor(100us);
+  GetHost(0).Kill();
+  StartHosts({0});
+  EXPECT_THAT(ReadVerified(coflow, 0, 10), testing::ElementsAre(2999));
+}
+
 // K2171, K2200.
 TEST_F(OrphanTest, ReleaseYieldsBetweenItsSlicesButNoReadOvertakesIt) {
   const Coflow coflow = StoreFlows(3000, 10);

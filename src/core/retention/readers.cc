@@ -64,13 +64,13 @@ void Readers::HandleDisconnect(ClientId client) {
 void Readers::FinishReleases() {
   for (const auto& [key, reference] : inventory_.GetHoldings()) {
     Holding& holding = *reference;
-    if (!holding.has_unwritten_releases) continue;
     operations_.EraseIf(key, [&](RequestHandle /*handle*/, const Operation& operation) {
       if (operation.IsBetweenReleaseSlices() && holding.state != HoldingState::kReleased)
         inventory_.ReleaseFlows(holding,
                                 std::span(operation.flow_ids).subspan(operation.next_index));
       return false;
     });
+    if (!holding.has_unwritten_releases) continue;
     while (!inventory_.WriteReleases(holding)) {
     }
   }
