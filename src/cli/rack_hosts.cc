@@ -29,6 +29,12 @@ Result<RackHosts> ListRackHosts(AdminClient& admin, const nlohmann::json& info,
   if (!listing) return tl::unexpected(listing.error());
   // A silent joiner may only be cut off.
   for (const auto& [id, record] : listing->lost_records) {
+    if (record.at("name").get<std::string>().empty() && !hosts.listed_names.contains(id)) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the rack of the silent host {} is unknown here; repeat the command once it "
+                       "responds, or after 10 minutes",
+                       id);
+    }
     if (record.at("is_joiner").get<bool>()) listing->records.emplace(id, record);
   }
   ClusterConfig published;
