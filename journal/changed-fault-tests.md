@@ -152,3 +152,17 @@ This model-run review checked the tests that were listed as loosened or flaky. I
 | U58 | Three setups | **Right.** Only 0.5.0 writes such small segments, and the tested build must still free them. Four restored hosts let 0.3.0 complete for every key, and the bytes are still compared. `AdmissionGate` skips an update by design, and a node repeats its limits every 50 ms |
 | U59 | Two flaky tests | **The script is fixed.** Its large flows were demoted, which gives the shedder no sample. Small ones behind a slow interface were shed in 6 of 6 runs. **`OverloadTest` is unchanged, and shows a bug.** It is deterministic, but any change of timing draws another run. Almost nothing completes in its first second, and in some runs shedding lapses in the other: [K2230](bugs/bug-2230-shedding-lapses-under-steady-overload.md) |
 | | `LeadPriorityTest` | It dropped every `StatusProxyFrame`. It now also runs with a proxy that reaches the receiver, and with one that is cut off until the heal. Five of those cases fail if a proxy announces nothing |
+
+## The testers' reviews
+
+Four independent, model-run tests of the fixes between ddabd0e5 and a762b9d4 also read the tests that those fixes had changed. The changes in the last column have had no second review.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `DamagedCopyTest`, `OrphanTest`, `KnownLossTest`, `ControlTrafficTest`, `TrialWidthTest`, `NestedFailoverTest`, both soaks, `test_file_sources.py` | As strict, or stricter | |
+| `LeadPriorityTest` | It tested only the fallback | It also runs with a proxy |
+| K2060's test, and `SilentJoinerStops...` | They hid K2191 and K2186 | Restored |
+| `RenewalTest`, `ShardOfALostHost...` | They check `not_found` 1 and 2 s later, since the product gives it later | Unchanged |
+| `LongStatusTest` | Exact, but a stop is no longer bounded by 1 s | Unchanged |
+| `BurstsAfterAnOverloadAreNotRefused` | A gap of 40 ms was looser than the design needs | 24 ms; it was 20 |
+| `status/long_partition_priority_split` | It could not fail: since the fix of K1873, the cut-off pairs' `Send`s end before the heal | It repeats them after the heal, and requires demoted payload from each. It no longer has a transfer that spans the heal |

@@ -64,6 +64,6 @@ All figures are single runs of `stress/one_job_exceeds_its_capacity.py` at 5 tim
 | Not counting shed gathers in an embedded node's slice, as for a socket | 48% against 64% with 24 shards, within the noise. They now count, since the client refuses at a lower cost |
 
 `BurstsAfterAnOverloadAreNotRefused` first left 20 ms between an overload and a burst, which fitted the first rule: an overload ended as soon as the queue was empty. One batch can empty the queue in the
-middle of an overload, so it must now stay empty for a sixteenth of the timeout. In that test, the queue drains in about 12 ms and must then stay empty for 12.5, so the gap became 40 ms. A burst that comes sooner is cut to the overload's limit.
+middle of an overload, so it must now stay empty for a sixteenth of the timeout. In that test, the queue drains in about 12 ms and must then stay empty for 12.5, so the gap became 24 ms. A burst that comes sooner is cut to the overload's limit.
 
 Refusing at the age of the oldest gather alone was not built: at 10 times the capacity, the work that arrives until that age is reached takes several timeouts.

@@ -60,7 +60,7 @@ TEST_F(GatherQueueTest, OverloadAdmitsAHigherWeight) {
 
 TEST_F(GatherQueueTest, BurstsAfterAnOverloadAreNotRefused) {
   RunSteps(300, 10 * kCapacity);
-  RunSteps(40, 0);
+  RunSteps(24, 0);
   for (int burst = 0; burst < 5; ++burst) {
     EXPECT_EQ(RunSteps(1, 80 * kCapacity).refused_count, 0);
     EXPECT_EQ(RunSteps(99, 0).refused_count, 0);

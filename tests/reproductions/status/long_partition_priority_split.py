@@ -57,6 +57,8 @@ def run_scenario(context):
     send_flows()  # The first ones have ended with outcome_unknown.
     time.sleep(2)
     heal_time = cluster.heal_partitions()
+    time.sleep(0.5)
+    send_flows()  # Those to a receiver that was cut off from the lead have failed again.
     time.sleep(2.5)
     capture.close()
     watch.print_updates("watch", start_time)
@@ -67,6 +69,7 @@ def run_scenario(context):
     for pair in PAIRS:
         bulk_times = [p[0] for p in packets if p[1:3] == pair and p[3] == DSCP_BULK]
         demoted_count = sum(p[1:3] == pair and p[3] == DSCP_DEMOTED for p in packets)
+        require(demoted_count > 0, f"sender {pair[0]} sent no demoted payload")
         splits.append(max(bulk_times, default=heal_time) - heal_time)
         print(
             f"sender {pair[0]}: DSCP {DSCP_BULK} until {splits[-1] * 1000:.0f} ms after the heal"
