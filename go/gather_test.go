@@ -184,6 +184,16 @@ func TestPanicInOnReplyCancelsTheGather(t *testing.T) {
 	})
 }
 
+// A directory that may have missed a change, as in a new cluster, gives ErrUnavailable for 5 s.
+func gatherUntilCertain(t *testing.T, caller *coflow.Client, options coflow.GatherOptions) (err error) {
+	t.Helper()
+	waitUntil(t, "the directory is certain", func() bool {
+		_, err = caller.Gather(background, options)
+		return !errors.Is(err, coflow.ErrUnavailable)
+	})
+	return err
+}
+
 func TestEnoughRepliesAreNoError(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, caller, server *coflow.Client) {
 		serveBlockingShards(t, server)
@@ -195,8 +205,7 @@ func TestEnoughRepliesAreNoError(t *testing.T) {
 
 		requireSuccess(t, server.Serve("echo", echoRequest, coflow.ServeOptions{ShardIDs: []uint64{5}}))
 		options = coflow.GatherOptions{Service: "echo", ShardIDs: []uint64{4, 5}, Timeout: longTimeout}
-		_, err := caller.Gather(background, options)
-		expectError(t, err, coflow.ErrNotFound, "1 of 2 replies")
+		expectError(t, gatherUntilCertain(t, caller, options), coflow.ErrNotFound, "1 of 2 replies")
 		options.RequiredReplyCount = 1
 		expectEqual(t, "the absent shards", requireGather(t, caller, options).AbsentShards, []int{0})
 	})

@@ -187,13 +187,11 @@ func TestVersionsAndShardsChange(t *testing.T) {
 		requireSuccess(t, server.StopServingVersion("search", "v1", longTimeout))
 		expectVersion(makePointer("v3"), "v3")
 		options.Version = makePointer("v1")
-		_, err := caller.Gather(background, options)
-		expectError(t, err, coflow.ErrNotFound, `version "v1"`)
+		expectError(t, gatherUntilCertain(t, caller, options), coflow.ErrNotFound, `version "v1"`)
 
 		requireSuccess(t, server.UpdateService("search", coflow.ServiceUpdate{ShardIDs: []uint64{}}))
 		options.Version = nil
-		_, err = caller.Gather(background, options)
-		expectError(t, err, coflow.ErrNotFound, "")
+		expectError(t, gatherUntilCertain(t, caller, options), coflow.ErrNotFound, "")
 	})
 }
 

@@ -166,3 +166,6 @@ Four independent, model-run tests of the fixes between ddabd0e5 and a762b9d4 als
 | `LongStatusTest` | Exact, but a stop is no longer bounded by 1 s | Unchanged |
 | `BurstsAfterAnOverloadAreNotRefused` | A gap of 40 ms was looser than the design needs | 24 ms; it was 20 |
 | `status/long_partition_priority_split` | It could not fail: since the fix of K1873, the cut-off pairs' `Send`s end before the heal | It repeats them after the heal, and requires demoted payload from each. It no longer has a transfer that spans the heal |
+
+These changes followed failures in CI, and have had no review. Four checks of `not_found` in the Go, C and Python tests now wait while the answer is `unavailable`, which the directory gives for up to 5 s after a sign of a missed change.
+`SpoolMemoryDeathTest` asks for 256 MiB instead of one byte, since one byte no longer takes a file of that size. The test of U37 is expected to fail, because its fix is incomplete.

@@ -55,6 +55,9 @@ These come from reading the code, and have no test yet.
 - Dask: `.loc[a:b]` raised `KeyError` after an outer merge on an index's name. Planning 60 chained group-bys raised `RecursionError` before the fix of K1981.
 - The gRPC bridge gave four gathers the replies of the next version, when an upgrade followed a pause of the daemon. That was before the fix of K1985.
 - With a round trip of 60 ms and 15% loss, 37% of the coflows of 3 s missed, against none with 0.7.0. That was before the fix of K1971.
+- A repeated `Send` of a late coflow fails at once while its receiver is cut off from the lead, where 0.7.0 transfers it. `drain --rack` may omit a silent, draining joiner of 0.7.0.
+- A bulk coflow that is judged hopeless before its deadline loses its rate, which may cause its miss. `CoflowCapacityLimited` did not fire on one saturated path.
+- A lead with a failed disk announces a success before its own flows are mirrored. A `Read` that was pending at a heal once gave `outcome_unknown` for a success.
 - The package's `postinst` starts a stopped daemon during an upgrade. `doctor` skips joiners while its directory loads.
 - In a build in which two hosts count as wide, seed 6000055 of `operations` once kept a mirror for over 60 s. With that change at ddabd0e5, it and the other seeds from 6000000 to 6000199 pass. Seed 6400057 of `many-disks` has a notice that is late by under 1 µs, also in 0.7.0.
 

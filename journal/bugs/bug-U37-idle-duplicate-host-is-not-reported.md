@@ -1,6 +1,6 @@
 # U37: An idle daemon with a duplicate id is not reported, and `doctor` passes missing labels
 
-Status: fixed
+Status: partly fixed
 Severity: other
 
 **Found by** reading the code.
@@ -11,4 +11,7 @@ Severity: other
 
 **Fix** When a listed host restarts at another address without a clean stop, its peers send one Ping to the old address. `doctor` always compares the labels.
 
-**Tests** `test_an_idle_node_with_a_duplicate_id_is_reported`, `RackCheckTest.NamesMissingLabelsAndTooFewRacks`.
+**What remains** The duplicate stayed unreported in 3 of 10 runs. By the code, the response to that Ping is not challenged if it arrives within `kChallengeInterval` of the new daemon's handshake,
+and an idle daemon sends nothing more. No fix of that has been tried.
+
+**Tests** `test_an_idle_node_with_a_duplicate_id_is_reported`, which is marked as expected to fail; `RackCheckTest.NamesMissingLabelsAndTooFewRacks`.

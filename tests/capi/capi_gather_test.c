@@ -307,8 +307,11 @@ static void test_gather_by_shard_id(coflow_client* client) {
   sem_wait(&ended);
   sem_destroy(&ended);
   EXPECT_OK(coflow_stop_serving_version(client, "index", "v2", kTimeoutNs));
-  EXPECT_ERROR(coflow_gather_shards(client, &options, NULL, &selection, &result),
-               COFLOW_ERROR_NOT_FOUND, "version \"v2\"");
+  // A directory that may have missed a change, as in a new cluster, is unavailable for 5 s.
+  coflow_error error = COFLOW_ERROR_UNAVAILABLE;
+  while (error == COFLOW_ERROR_UNAVAILABLE)
+    error = coflow_gather_shards(client, &options, NULL, &selection, &result);
+  EXPECT_ERROR(error, COFLOW_ERROR_NOT_FOUND, "version \"v2\"");
 }
 
 int main(int argc, char** argv) {

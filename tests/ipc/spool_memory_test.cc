@@ -14,15 +14,16 @@ namespace {
 
 constexpr const char* kTmpfsDirectory = "/dev/shm";
 
-// Exits with 0 if a range is allocated without a memory limit, and refused with one of 200 MiB.
+// Exits with 0 if 256 MiB are allocated without a memory limit, and refused with one of 200 MiB.
 [[noreturn]] void AllocateWithMemoryLimit() {
   setenv("TMPDIR", kTmpfsDirectory, /*replace=*/1);
-  if (!ipc::AllocateSpoolRange(1)) _exit(2);
+  constexpr uint64_t kSize = 256 << 20;
+  if (!ipc::AllocateSpoolRange(kSize)) _exit(2);
   uint64_t page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count;
   const uint64_t size = page_count * sysconf(_SC_PAGESIZE) + (uint64_t{200} << 20);
   if (const rlimit limit{size, size}; setrlimit(RLIMIT_AS, &limit) != 0) _exit(3);
-  _exit(ipc::AllocateSpoolRange(1) ? 1 : 0);
+  _exit(ipc::AllocateSpoolRange(kSize) ? 1 : 0);
 }
 
 TEST(SpoolMemoryDeathTest, TmpfsIsLimitedByTheAvailableMemory) {

@@ -1,6 +1,7 @@
 """Registrations with shard ids and versions, and gathers by id, on real daemons."""
 
 import asyncio
+import contextlib
 import concurrent.futures
 import json
 import os
@@ -51,7 +52,12 @@ def test_processes_of_one_host_serve_their_own_shards_and_versions(cluster, lead
         other.stop_serving("search", version="v2")
         assert gather_texts(other, [2**64 - 1])[1].status == coflow.Status.COMPLETE
         with pytest.raises(coflow.NotFoundError, match='version "v2".*versions are "v1"'):
-            gather_texts(other, [40], version="v2")
+
+            def gather_unless_uncertain():
+                with contextlib.suppress(coflow.UnavailableError):
+                    return gather_texts(other, [40], version="v2")
+
+            wait_until(gather_unless_uncertain)
 
 
 def test_a_shard_that_nobody_serves_is_named(lead):
