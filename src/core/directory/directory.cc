@@ -45,6 +45,7 @@ void Directory::Activate(std::optional<HostId> source) {
   for (size_t id = 0; id < services_.options.membership->link_mbps.size(); ++id)
     ExpectHost(static_cast<HostId>(id));
   last_heartbeat_time_ = services_.now;
+  missing_counts_.fill(peers_.GetMissingCount());  // The load covers earlier losses.
   own_record_.Store();
   if (IsGossiping()) HandleLoadChange();
   heartbeat_timer_.SetLazily(services_.now + services_.AddJitter(kDigestInterval));
