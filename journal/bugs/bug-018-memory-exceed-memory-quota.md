@@ -2,7 +2,7 @@
 
 Status: partly fixed
 Severity: other
-Remaining: While a flow that found no room in `memory_quota_bytes` is stalled or less urgent, another coflow receives one on top of the quota.
+Remaining: A flow that finds no room is received on top of `memory_quota_bytes`: one at a time, or one for each coflow while the earlier ones are stalled or less urgent.
 
 **Found by** the checks of release 0.5.0.
 
@@ -32,12 +32,9 @@ They now count after those calls, and are evicted for later ones.
 replies and refuses calls earlier, at half of the quota in the worst case. What the host's own jobs submit or leave unread keeps
 its separate limits: the sources of `Send`, the requests of their gathers, and replies that wait for a client's socket.
 
-**Third fix**: The roles divide 8 MiB less than the quota, which leaves room for the one reply that needs none. They keep at least 10 MiB, with which a shard holds the largest reply.
-So calls are refused 3% earlier by default, and up to 44% earlier with a quota of 18 MiB.
-
-**What remains**: A second flow without room starts if the first is stalled or less urgent. Making it wait would let a dead sender block the host for a second. Discarding the first one's bytes
-would let two flows with slow senders discard each other's for ever. Neither was built.
-
 **Tests**: `UserShareTest`, `SharedQuotaTest`. The five tests of the latter that measure the sum failed without the fix. Scripts:
 `one_user_fills_senders_copies`, and `gather/roles_exceed_memory_quota`, in which the daemon grew by 60 to 70 MiB in three runs.
-`gather/flow_without_room_exceeds_quota` and `CallsLeaveRoomForTheLargestReply` show the third fix. `gather/stalled_flow_without_room_exceeds_quota` shows the remainder, and is expected to fail.
+`gather/flow_without_room_exceeds_quota` shows one such flow, and is expected to fail.
+
+**What failed.** Commit 931cc7b0 kept the size of the largest reply out of the roles' quota. With quotas of 16 MiB, that brought back K466, K585, K885 and K967, whose gathers miss or fail, so it was undone.
+`gather/stalled_flow_without_room_exceeds_quota` shows a second flow beside a stalled one.

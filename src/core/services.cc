@@ -23,12 +23,6 @@ NodeServices::NodeServices(NodeOptions node_options, Environment& node_environme
       random(options.boot_id) {
   // Some limits are multiples of the quota, and must not overflow.
   options.memory_quota_bytes = std::min(options.memory_quota_bytes, UINT64_MAX / 64);
-  // One reply may start without room (see InboundGroup), so the roles leave its size. But they keep
-  // what a shard needs for such a reply, which counts a quarter more; see CallTable.
-  constexpr uint64_t kMinDividedBytes = kMaxReplyBytes / 4 * 5 + (16 << 10);
-  const uint64_t min_bytes = std::min(options.memory_quota_bytes, kMinDividedBytes);
-  memory.quota_bytes = options.memory_quota_bytes -
-                       std::min<uint64_t>(options.memory_quota_bytes - min_bytes, kMaxReplyBytes);
 }
 
 double NodeServices::GetLinkMbps(HostId host) const {

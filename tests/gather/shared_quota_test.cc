@@ -33,7 +33,7 @@ class SharedQuotaTest : public GatherTest {
   // Returns the bytes of the requests that host 0 accepted before it refused one.
   uint64_t FillWithCalls(HostId lead) {
     uint64_t size = 0;
-    while (size < 4 * kQuotaBytes && StartCall(lead).results.empty()) size += kRequestBytes;
+    while (size < 2 * kQuotaBytes && StartCall(lead).results.empty()) size += kRequestBytes;
     return size;
   }
   // The peak of the bytes that host 0 has received for flows of `reply_size` that are incomplete.
@@ -112,19 +112,6 @@ TEST_F(SharedQuotaTest, FlowsArriveWhileCallsFillTheQuota) {
   Observation& seen = Launch({.timeout = 5s, .shards = MakeShards(kShardCount)});
   StartStoredFanIn();
   EXPECT_LE(MeasurePeakPartialBytes(2 * kShardCount), 2 * reply_size + kRequestBytes);
-  ExpectComplete(seen);
-}
-
-// K18
-TEST_F(SharedQuotaTest, CallsLeaveRoomForTheLargestReply) {
-  Start({.host_count = 3,
-         .fabric = {.link_mbps = 1000},
-         .node = {.user_quota_share = 1, .memory_quota_bytes = 2 * kMaxReplyBytes}});
-  const uint64_t call_bytes = FillWithCalls(1);
-  EXPECT_GT(call_bytes, kMaxReplyBytes * 3 / 4);
-  reply_size = kMaxReplyBytes;
-  Observation& seen = Launch({.timeout = 5s, .shards = {{2}}});
-  EXPECT_LE(call_bytes + MeasurePeakPartialBytes(1), 2 * kMaxReplyBytes);
   ExpectComplete(seen);
 }
 

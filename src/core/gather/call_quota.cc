@@ -37,7 +37,7 @@ Result<> CallQuota::MakeRoomForCall(uint32_t uid, uint64_t request_size) {
                    "memory_quota_bytes {}; the calls and requests of uid {} take {} bytes, and "
                    "user_quota_share is {}",
                    services_.options.host, calls_.GetUsage().call_count, calls_.GetPayloadBytes(),
-                   services_.memory.GetUsedBytes(), services_.options.memory_quota_bytes, uid,
+                   services_.memory.GetUsedBytes(), services_.memory.quota_bytes, uid,
                    GetUserBytes(uid), services_.options.user_quota_share);
 }
 
@@ -150,7 +150,7 @@ void CallQuota::EvictExcessReplies(size_t call_count, uint64_t size) {
                "host {} evicted the reply for another user, because the calls of uid {} exceed "
                "user_quota_share {} of memory_quota_bytes {} or max_coflow_count {}",
                options.host, call.spec.owner_uid, options.user_quota_share,
-               options.memory_quota_bytes, options.max_coflow_count)});
+               services_.memory.quota_bytes, options.max_coflow_count)});
     }
     EvictCall(call);
   }
